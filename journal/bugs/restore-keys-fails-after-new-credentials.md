@@ -1,24 +1,27 @@
 # restore-keys-fails-after-new-credentials
 
-Status: open
+Status: fixed
 Rank: 3
 
-`restore --keys` fails with "this is the last admin key" once the credentials have been replaced.
+`restore --keys` failed with "this is the last admin key" once the credentials had been replaced.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+A tester, a model that wrote none of the code, found it on real processes. The first admin key was revoked in favour of `ops`. The credentials were replaced, and their new first key revoked `ops`.
+Restoring that cluster's backup with `--keys` exited 2, also when run again, although the restore was whole and open.
 
-**Rank 3** (a false failure). Nearest kind: 7.
+## The cause
 
-**The promise.** A5. docs/security.md: after a leak, "make new credentials in a new folder and restart the whole cluster with them".
+`Keys.restore` refused any revocation while no stored admin key existed. It did not ask whether the revoked digest was that of this cluster's own first key.
 
-**The trigger.** The first admin key was revoked in favour of `ops`. The credentials are replaced, and their new first key revokes `ops`. A backup of that is restored with `--keys`.
+## The fix
 
-**Expected and got.** Exit 0 and the report. It exits 2 with "this is the last admin key; create another one first", also when run again. The restore is in fact whole and open, and the groups to send again are never named.
+It refuses only if it is.
 
-**Runs.** 2 of 2. 0 of 1 without the first revocation.
+## The test
 
-**The cause** (read). `Keys.restore` refuses any revocation while no *stored* admin key exists. It does not ask whether the revoked digest is this cluster's first key.
+`KeysTest.aRestoredRevocationIsRefusedOnlyIfItEndsTheClustersOwnLastAdminKey`.
 
-**A fix to try.** Refuse only if it is.
+## The cost
+
+None.

@@ -23,6 +23,7 @@ import io.freshet.storage.Location;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -170,6 +171,12 @@ public final class RestoreCommand extends RemoteCommand {
           .println(
               "No API key was restored by this run, since a backup cannot know which were revoked after it. Make new ones with `freshet keys create`, or run this again with --keys.");
     }
+    for (String name : sendKeys(client, saved.others())) {
+      err()
+          .printf(
+              "The key %s was not restored, since this cluster has another of that name. To get it, revoke that one and run this again.%n",
+              name);
+    }
     revokeFirstAdmin(client, saved.firstAdmin());
     return report(backup, hadEnded);
   }
@@ -273,11 +280,16 @@ public final class RestoreCommand extends RemoteCommand {
         reply, _ -> new TextTable().properties("taken_at", "items", "groups").print(rows, out()));
   }
 
-  private void sendKeys(FreshetClient client, List<BackupState.Entry> saved) {
+  /** Gives the keys that were left out, since others have their names. It is safe to repeat. */
+  private List<String> sendKeys(FreshetClient client, List<BackupState.Entry> saved) {
+    List<String> taken = new ArrayList<>();
     for (List<BackupState.Entry> some : Lists.partition(keys ? saved : List.of(), KEYS_AT_ONCE)) {
       Calls.command(
-          client, Request.of("PUT", "/v1/backup/state"), Map.of("state", some), JsonNode.class);
+              client, Request.of("PUT", "/v1/backup/state"), Map.of("state", some), JsonNode.class)
+          .path("names_taken")
+          .forEach(name -> taken.add(name.asString()));
     }
+    return taken;
   }
 
   /** A revocation names a key's digest, and a cluster with new credentials has another key. */

@@ -69,7 +69,7 @@ public final class Api {
       gateway.addAll(new UpgradeRoutes(backend.admin(), backend.sources()).routes());
       gateway.addAll(new SourceRoutes(backend).routes());
       gateway.addAll(new BackupRoutes(backend).routes());
-      gateway.addAll(new RestoreRoutes(backend).routes());
+      gateway.addAll(new RestoreRoutes(backend, keys).routes());
       gateway.addAll(new KeyRoutes(backend, keys).routes());
       gateway.add(commands.revisions());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -360,8 +361,18 @@ public final class Keys {
                         entry -> Json.MAPPER.readTree(entry.value().toByteArray()))));
   }
 
-  /** Stores an exported key, unless this cluster has one of that name or has revoked it. */
-  public static CompletableFuture<Boolean> restore(Metadata metadata, JsonNode exported) {
+  public boolean isFirstAdmin(String digest) {
+    return firstAdmin.digest().equals(digest);
+  }
+
+  /**
+   * Stores an exported key, unless this cluster has revoked it.
+   *
+   * @param mayBeFirstAdmin whether a digest may be that of this cluster's own first key
+   * @return false if another key has its name
+   */
+  public static CompletableFuture<Boolean> restore(
+      Metadata metadata, JsonNode exported, Predicate<String> mayBeFirstAdmin) {
     Stored key = Json.MAPPER.treeToValue(exported, Stored.class);
     if (key.grant() == null || key.digest() == null) {
       throw new InvalidInputException("a key needs its grant and its digest");
@@ -370,6 +381,7 @@ public final class Keys {
         .list(PREFIX, "", 2 * MAX_KEYS)
         .thenCompose(entries -> {
           if (key.revoked()
+              && mayBeFirstAdmin.test(key.digest())
               && entries.stream()
                   .map(Keys::decode)
                   .noneMatch(other -> !other.revoked() && other.grant().isAdmin())) {
@@ -382,8 +394,17 @@ public final class Keys {
         })
         .thenCompose(mark ->
             mark.filter(entry -> entry.value().equals(REVOKED_HERE)).isPresent()
-                ? completedFuture(false)
-                : metadata.compareAndSet(placeOf(key), 0, encode(key)));
+                ? completedFuture(true)
+                : takeName(metadata, key));
+  }
+
+  /** Says whether the key has its name now, which an earlier run may have given it. */
+  private static CompletableFuture<Boolean> takeName(Metadata metadata, Stored key) {
+    return metadata
+        .compareAndSet(placeOf(key), 0, encode(key))
+        .thenCompose(_ -> metadata.get(placeOf(key)))
+        .thenApply(
+            held -> held.stream().allMatch(one -> decode(one).digest().equals(key.digest())));
   }
 
   private static Optional<Grant> find(Copy copy, String digest) {

@@ -143,14 +143,28 @@ class KeysTest {
 
     FakeMetadata restored = new FakeMetadata();
     Map<String, JsonNode> exported = Keys.export(metadata).join();
-    Keys.restore(restored, exported.get("ops")).join();
-    exported.values().forEach(key -> Keys.restore(restored, key).join());
+    Keys.restore(restored, exported.get("ops"), _ -> true).join();
+    exported.values().forEach(key -> Keys.restore(restored, key, _ -> true).join());
     for (Metadata cluster : List.of(metadata, restored)) {
       for (String key : List.of(ADMIN, renewed)) {
         Keys keys = new Keys(world.node("later").restart(), view, cluster, Secrets.digest(key));
         assertThat(keys.check(key).join()).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aRestoredRevocationIsRefusedOnlyIfItEndsTheClustersOwnLastAdminKey() {
+    here.create(OPERATOR).join();
+    here.revoke("admin").join();
+    Keys renewed = start("renewed", Secrets.newKey());
+    world.await(renewed.revoke("ops"));
+    JsonNode revocation = Keys.export(metadata).join().get("admin/" + Secrets.digest(ADMIN));
+
+    assertThat(Keys.restore(new FakeMetadata(), revocation, renewed::isFirstAdmin))
+        .isCompletedWithValue(true);
+    assertThat(Keys.restore(new FakeMetadata(), revocation, here::isFirstAdmin))
+        .isCompletedExceptionally();
   }
 
   @Test

@@ -50,7 +50,11 @@ class RestoreKeysTest {
     try (Secured taken = start("taken", "first")) {
       taken.run(taken.firstKey(), "keys", "create", "root", "--role", "monitor");
       assertThat(taken.run(taken.firstKey(), "restore", backup, "--keys").err())
-          .contains("last admin key");
+          .contains("The key root was not restored", "last admin key");
+      taken.run(taken.firstKey(), "keys", "revoke", "root");
+      assertThat(taken.run(taken.firstKey(), "restore", backup, "--keys").err())
+          .contains("revoked here too")
+          .doesNotContain("not restored");
     }
     try (Secured other = start("other", "second")) {
       assertThat(other.run(other.firstKey(), "restore", backup, "--keys").err())

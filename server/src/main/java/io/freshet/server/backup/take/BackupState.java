@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -146,6 +147,15 @@ public final class BackupState {
   }
 
   public void restore(@Nullable List<Entry> entries) throws InterruptedException {
+    var _ = restore(entries, _ -> true);
+  }
+
+  /**
+   * @param mayBeFirstAdmin as for {@link Keys#restore}
+   * @return the API keys that were left out, since others have their names
+   */
+  public List<String> restore(@Nullable List<Entry> entries, Predicate<String> mayBeFirstAdmin)
+      throws InterruptedException {
     if (entries == null || !entries.stream().allMatch(Entry::isWhole)) {
       throw new InvalidInputException("each entry of state needs a kind, a name and a value");
     }
@@ -157,6 +167,7 @@ public final class BackupState {
     int shards = backend.map().shards().size();
     Map<String, List<JsonNode>> letters = new TreeMap<>();
     Map<Integer, List<ShardBackups.Window>> windows = new TreeMap<>();
+    List<String> namesTaken = new ArrayList<>();
     try {
       for (Entry entry : entries) {
         switch (entry.kind()) {
@@ -169,7 +180,11 @@ public final class BackupState {
                   Bodies.MAPPER.treeToValue(entry.value(), FoldedFields.Recorded.class));
           case GAP -> sources.restoreGap(entry.value());
           case IMPORT -> sources.restoreCompleteImport(entry.name(), entry.value());
-          case KEY -> Task.await(Keys.restore(backend.metadata(), entry.value()));
+          case KEY -> {
+            if (!Task.await(Keys.restore(backend.metadata(), entry.value(), mayBeFirstAdmin))) {
+              namesTaken.add(entry.name());
+            }
+          }
           case LETTER ->
               letters.computeIfAbsent(entry.name(), _ -> new ArrayList<>()).add(entry.value());
           case MICROSECONDS -> sources.restoreMicroseconds(entry.name(), entry.value());
@@ -213,6 +228,7 @@ public final class BackupState {
       throw new UnavailableException(
           "a shard was split meanwhile, and its new half may lack these windows");
     }
+    return namesTaken;
   }
 
   /**

@@ -25,6 +25,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.security.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,9 +57,11 @@ public final class RestoreRoutes {
   }
 
   private final Backend backend;
+  private final @Nullable Keys keys;
 
-  public RestoreRoutes(Backend backend) {
+  public RestoreRoutes(Backend backend, @Nullable Keys keys) {
     this.backend = backend;
+    this.keys = keys;
   }
 
   public List<Route> routes() {
@@ -130,8 +133,11 @@ public final class RestoreRoutes {
   }
 
   private Object state(State given) throws InterruptedException {
-    new BackupState(backend).restore(given.state());
-    return Map.of("restored", requireNonNull(given.state()).size());
+    List<String> taken =
+        new BackupState(backend)
+            .restore(given.state(), digest -> keys != null && keys.isFirstAdmin(digest));
+    return Map.of(
+        "restored", requireNonNull(given.state()).size() - taken.size(), "names_taken", taken);
   }
 
   private CompletableFuture<Reply> catchUp(Call call) {
