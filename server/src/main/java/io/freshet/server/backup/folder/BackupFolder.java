@@ -137,12 +137,21 @@ public final class BackupFolder {
     return hasEarlier ? inner(folder, innerFormat) : folder;
   }
 
+  /** Drops what runs that failed have written. */
+  public void dropUnnamedParts(Location.Lock lock) throws IOException {
+    for (Layer layer : new BackupFolder(folder).layers) {
+      if (layer.listing().damaged().isEmpty()) {
+        PartFile.deleteAllBut(layer.folder(), layer.listing().parts(), lock);
+      }
+    }
+  }
+
   /** Adds a point, and drops those that are not needed to go back to any moment since then. */
-  public void add(Manifest taken, Instant keptSince) throws IOException {
+  public void add(Manifest taken, Instant keptSince, Location.Lock lock) throws IOException {
     Location parts = partsOfNext(taken.format());
     RestorePoints points = new RestorePoints(parts);
     points.add(taken);
-    points.dropBefore(keptSince);
+    points.dropBefore(keptSince, lock);
     if (parts.equals(folder)) {
       return;
     }
@@ -156,9 +165,9 @@ public final class BackupFolder {
       Instant last = layer.listing().newest().map(Manifest::takenAt).orElse(Instant.MIN);
       if (layer.isEmpty()
           || times.stream().anyMatch(time -> time.isAfter(last) && time.isBefore(keptSince))) {
-        new RestorePoints(layer.folder()).dropAll();
+        new RestorePoints(layer.folder()).dropAll(lock);
       } else {
-        new RestorePoints(layer.folder()).dropBefore(keptSince);
+        new RestorePoints(layer.folder()).dropBefore(keptSince, lock);
         kept.add(layer);
       }
     }

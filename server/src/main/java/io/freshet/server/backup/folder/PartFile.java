@@ -96,9 +96,13 @@ public final class PartFile implements Closeable {
   }
 
   /** Those of earlier backups, and of runs that failed. */
-  static void deleteAllBut(Location folder, List<Manifest.Part> parts) throws IOException {
+  static void deleteAllBut(Location folder, List<Manifest.Part> parts, Location.Lock lock)
+      throws IOException {
     Set<String> kept = parts.stream().map(Manifest.Part::file).collect(Collectors.toSet());
-    for (Location file : folder.list()) {
+    List<Location> files = folder.list();
+    // A run that has stood still must not take its successor's parts for leftovers.
+    lock.confirm();
+    for (Location file : files) {
       // A draft's name goes on after the suffix.
       if (file.name().startsWith(PREFIX)
           && (file.name().contains(LINES) || file.name().contains(BLOCKS))

@@ -35,10 +35,11 @@ final class RestorePoints {
    * @param lost the times of the points that have no sound manifest left
    */
   record Listing(
-      List<Manifest> sound,
-      Optional<Manifest> newest,
-      List<Instant> lost,
-      List<Location> damaged) {}
+      List<Manifest> sound, Optional<Manifest> newest, List<Instant> lost, List<Location> damaged) {
+    List<Manifest.Part> parts() {
+      return sound.stream().flatMap(point -> point.allParts().stream()).toList();
+    }
+  }
 
   /** A folder of 0.2.0 or earlier has only the manifest at its top. */
   Listing list() throws IOException {
@@ -85,7 +86,7 @@ final class RestorePoints {
    * Drops the points that are not needed to go back to any moment since then, and the parts that no
    * point needs. So the newest point from before that moment stays, however old it is.
    */
-  void dropBefore(Instant moment) throws IOException {
+  void dropBefore(Instant moment, Location.Lock lock) throws IOException {
     Listing before = list();
     List<Instant> times = before.sound().stream().map(Manifest::takenAt).toList();
     for (Instant time : Iterables.concat(times, before.lost())) {
@@ -96,15 +97,14 @@ final class RestorePoints {
     Listing kept = list();
     // Nothing tells which parts a damaged manifest names, and it may yet be put back.
     if (kept.lost().isEmpty() && !kept.sound().isEmpty()) {
-      PartFile.deleteAllBut(
-          folder, kept.sound().stream().flatMap(point -> point.allParts().stream()).toList());
+      PartFile.deleteAllBut(folder, kept.parts(), lock);
     }
   }
 
-  void dropAll() throws IOException {
+  void dropAll(Location.Lock lock) throws IOException {
     points.delete();
     Manifest.fileIn(folder).delete();
-    PartFile.deleteAllBut(folder, List.of());
+    PartFile.deleteAllBut(folder, List.of(), lock);
   }
 
   /** The file to start a cluster with, for restoring this point. */

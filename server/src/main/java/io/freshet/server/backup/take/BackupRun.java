@@ -57,24 +57,53 @@ public final class BackupRun {
 
   /** Empty if another backup is writing to the folder. */
   public Optional<Result> run() throws IOException, InterruptedException {
-    Optional<Manifest> last = new BackupFolder(folder).newest();
-    if (last.isPresent() && !last.get().cluster().equals(cluster.start().cluster())) {
-      throw new InvalidInputException(
-          folder + " holds the backup of another cluster; use a new folder");
-    }
+    var _ = readOwnFolder();
     try (Location.Lock lock = folder.tryLock()) {
       if (lock == null) {
         return Optional.empty();
       }
-      BackupFolder backups = new BackupFolder(folder);
+      BackupFolder backups = readOwnFolder();
       backups.warnOfDamage(tally::note);
-      Manifest taken = take(backups);
-      tally.enter("writing the manifest");
-      lock.confirm();
-      backups.add(taken, Instant.now().minus(Duration.ofDays(order.keepDays())));
-      long added = taken.runs().getLast().stream().mapToLong(Manifest.Part::lines).sum();
-      return Optional.of(
-          new Result(taken.runs().size() > 1, added, taken.fence(), taken.takenAt()));
+      Begun earlier = cluster.recall(BEGUN, Begun.class);
+      if (earlier == null) {
+        // A run that was killed has left its parts, and this one may need their room.
+        backups.dropUnnamedParts(lock);
+      }
+      try {
+        return Optional.of(add(take(backups, earlier), backups, lock));
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        clearUpAfter(e, backups, lock);
+        throw e;
+      }
+    }
+  }
+
+  private BackupFolder readOwnFolder() throws IOException, InterruptedException {
+    BackupFolder backups = new BackupFolder(folder);
+    Optional<Manifest> last = backups.newest();
+    if (last.isPresent() && !last.get().cluster().equals(cluster.start().cluster())) {
+      throw new InvalidInputException(
+          folder + " holds the backup of another cluster; use a new folder");
+    }
+    return backups;
+  }
+
+  private Result add(Manifest taken, BackupFolder backups, Location.Lock lock) throws IOException {
+    tally.enter("writing the manifest");
+    lock.confirm();
+    backups.add(taken, Instant.now().minus(Duration.ofDays(order.keepDays())), lock);
+    long added = taken.runs().getLast().stream().mapToLong(Manifest.Part::lines).sum();
+    return new Result(taken.runs().size() > 1, added, taken.fence(), taken.takenAt());
+  }
+
+  /** In S3 the parts stay until the next run, since another node may go on with this one. */
+  private void clearUpAfter(Exception failure, BackupFolder backups, Location.Lock lock) {
+    try {
+      if (folder.path() != null) {
+        backups.dropUnnamedParts(lock);
+      }
+    } catch (IOException | RuntimeException e) {
+      failure.addSuppressed(e);
     }
   }
 
@@ -82,10 +111,10 @@ public final class BackupRun {
     return new BackupException("another backup is writing to " + folder);
   }
 
-  private Manifest take(BackupFolder backups) throws IOException, InterruptedException {
+  private Manifest take(BackupFolder backups, @Nullable Begun earlier)
+      throws IOException, InterruptedException {
     tally.enter("checking earlier files");
     Optional<Manifest> whole = lastIfWhole(backups);
-    Begun earlier = cluster.recall(BEGUN, Begun.class);
     tally.enter("copying");
     for (int tries = 0; tries < TRIES; tries++, earlier = null) {
       tally.countAgain();
