@@ -158,5 +158,5 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "The node certificate expires within 30 days."
+          summary: "The node certificate or its authority expires within 30 days."
           runbook: docs/monitoring.md#freshetcertificateexpiring

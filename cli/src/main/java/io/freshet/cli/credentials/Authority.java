@@ -52,11 +52,15 @@ record Authority(X509CertificateHolder certificate, PrivateKey key) {
   record Pem(String certificate, String key) {}
 
   static Authority create() throws GeneralSecurityException, IOException {
+    return create(AUTHORITY_LIFE);
+  }
+
+  static Authority create(Duration life) throws GeneralSecurityException, IOException {
     KeyPair pair = newKeyPair();
     X500Name name =
         new X500Name("CN=Freshet authority " + HexFormat.of().toHexDigits(RANDOM.nextInt()));
     X509v3CertificateBuilder draft =
-        draft(name, name, pair.getPublic(), AUTHORITY_LIFE)
+        draft(name, name, pair.getPublic(), life)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return new Authority(sign(draft, pair.getPrivate()), pair.getPrivate());

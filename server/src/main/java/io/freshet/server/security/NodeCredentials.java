@@ -1,5 +1,6 @@
 package io.freshet.server.security;
 
+import com.google.common.collect.Comparators;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.network.PeerTls;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 
 /** The folder of files with which a node may listen beyond loopback. */
@@ -37,14 +39,24 @@ public record NodeCredentials(Path folder) {
     return PeerTls.fromPem(authority(), certificate(), privateKey());
   }
 
-  /** When the node's certificate stops being valid. */
+  /** When the node's certificate stops being valid, which it does with its authority's too. */
   public Instant expiry() {
-    try (InputStream pem = Files.newInputStream(certificate())) {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem))
-          .getNotAfter()
-          .toInstant();
+    return Comparators.min(
+        Collections.min(endsIn(certificate())), Collections.max(endsIn(authority())));
+  }
+
+  private static List<Instant> endsIn(Path file) {
+    try (InputStream pem = Files.newInputStream(file)) {
+      List<Instant> ends =
+          CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+              .map(one -> ((X509Certificate) one).getNotAfter().toInstant())
+              .toList();
+      if (ends.isEmpty()) {
+        throw new CertificateException("it is empty");
+      }
+      return ends;
     } catch (IOException | CertificateException e) {
-      throw new InvalidInputException(certificate() + " is not a certificate: " + e.getMessage());
+      throw new InvalidInputException(file + " is not a certificate: " + e.getMessage());
     }
   }
 
