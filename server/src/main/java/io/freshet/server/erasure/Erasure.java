@@ -108,6 +108,9 @@ public final class Erasure {
   /** When a pass last had to leave rows until the upgrade is finished. */
   private volatile long partialPassMillis;
 
+  /** Such a node makes the pass itself during an upgrade, since a leader of 0.5.0 would not. */
+  private volatile boolean knowsOfWait;
+
   public Erasure(Environment env, Control control, StagingService shards, Purger purger) {
 
     this.env = env;
@@ -130,7 +133,7 @@ public final class Erasure {
     if (ownPass.isDone()
         && (env.level().isSince06()
             || Math.abs(env.loop().wallMillis() - partialPassMillis) >= BETWEEN_PASSES.toMillis())
-        && env.self().equals(control.admin().status().leader())) {
+        && (isLeader() || (knowsOfWait && !env.level().isSince06()))) {
       ownPass =
           Task.inBackground(this::passIfDue)
               .exceptionally(failure -> {
@@ -141,9 +144,20 @@ public final class Erasure {
     }
   }
 
+  private boolean isLeader() {
+    return env.self().equals(control.admin().status().leader());
+  }
+
   /** Has every deleted item and parent erased now. */
-  public CompletableFuture<Long> askForPass() {
-    return Task.inBackground(() -> update(Order::askingForPass).passesAsked());
+  public CompletableFuture<?> askForPass() {
+    return Task.inBackground(() -> {
+      if (env.level().isSince06()) {
+        return update(Order::askingForPass);
+      }
+      // A round of its own, so that no pass which has begun already counts.
+      long round = update(order -> order.plus(order.fence())).round();
+      return updateWait(wait -> wait.wantingPassAt(round));
+    });
   }
 
   /** Erases whatever had this id and is deleted. It is safe to repeat. */
@@ -157,38 +171,35 @@ public final class Erasure {
    * @param round 0 for the latest, with any pass that was asked for
    */
   public CompletableFuture<List<String>> left(long round) {
-    return Order.read(control.metadata())
-        .thenComposeAsync(
-            stored -> {
-              Order order = stored.map(Order.Stored::order).orElse(null);
-              if (order == null || order.round() < round) {
-                return round == 0
-                    ? completedFuture(List.of())
-                    : failedFuture(new InvalidInputException("this cluster has had no such round"));
-              }
-              OptionalLong last = order.completing(round);
-              if (last.isEmpty()) {
-                return completedFuture(List.of(whyPassLasts()));
-              }
-              if (last.getAsLong() == 0) {
-                return completedFuture(List.of());
-              }
-              return Futures.all(
-                      map().nodes().keySet().stream()
-                          .map(node ->
-                              Purger.ask(
-                                      env.rpc(),
-                                      Purger.HURRY,
-                                      node,
-                                      new Purger.Question(last.getAsLong(), order))
-                                  .handle((report, _) ->
-                                      Optional.ofNullable(
-                                              report == null ? "does not answer" : report.left())
-                                          .map(left -> "node " + node + " " + left)))
-                          .toList())
-                  .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
-            },
-            env.loop());
+    return readWait()
+        .thenCompose(wait ->
+            Order.STORED
+                .read(control.metadata())
+                .thenComposeAsync(
+                    order -> left(round, wait, order.orElse(Order.first(0))), env.loop()));
+  }
+
+  private CompletableFuture<List<String>> left(long round, PassWait wait, Order order) {
+    if (order.round() < round) {
+      return failedFuture(new InvalidInputException("this cluster has had no such round"));
+    }
+    OptionalLong last = wait.completing(round, order);
+    if (last.isEmpty()) {
+      return completedFuture(List.of(whyPassLasts()));
+    }
+    if (last.getAsLong() == 0) {
+      return completedFuture(List.of());
+    }
+    Purger.Question question = new Purger.Question(last.getAsLong(), order);
+    return Futures.all(map().nodes().keySet().stream().map(node -> leftOn(node, question)).toList())
+        .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<String>> leftOn(NodeId node, Purger.Question question) {
+    return Purger.ask(env.rpc(), Purger.HURRY, node, question)
+        .handle((report, _) ->
+            Optional.ofNullable(report == null ? "does not answer" : report.left())
+                .map(left -> "node " + node + " " + left));
   }
 
   /** What keeps erasure from going on, on the nodes that answer. Any thread may call. */
@@ -262,12 +273,12 @@ public final class Erasure {
     }
     Fence through = new Fence(Maps.filterKeys(settle().sequences(), touched::contains));
     requireNoSplitSince(map);
-    boolean needsPass = !isTidy && (orphans.mayExist() || bringsLinksBack(configuration));
-    Order made =
-        update(order -> needsPass ? order.plus(through).behindPass() : order.plus(through));
+    long round = update(order -> order.plus(through)).round();
+    if (!isTidy && (orphans.mayExist() || bringsLinksBack(configuration))) {
+      updateWait(wait -> wait.holdingFrom(round));
+    }
     return new Begun(
-        made.round(),
-        rows.stream().map(row -> nameOf(row.id(), configuration)).distinct().toList());
+        round, rows.stream().map(row -> nameOf(row.id(), configuration)).distinct().toList());
   }
 
   /** The item and the parents that had the id, and are deleted. There is at least one. */
@@ -352,12 +363,16 @@ public final class Erasure {
 
   private boolean passIfDue() throws InterruptedException {
     long now = env.loop().wallMillis();
+    boolean isAwaited = Task.await(readWait()).isOpen();
     Order before = order();
     // A clock that was far ahead must not put the next pass off.
-    if (!before.awaitsPass()
-        && Math.abs(now - before.pass().beganMillis()) < BETWEEN_PASSES.toMillis()) {
+    boolean isDue =
+        before.awaitsPass()
+            || Math.abs(now - before.pass().beganMillis()) >= BETWEEN_PASSES.toMillis();
+    if (!isAwaited && !(isDue && isLeader())) {
       return false;
     }
+    Task.await(control.admin().catchUp());
     ClusterMap map = mapWithoutSplits();
     Configuration configuration = configuration();
     requireNoLinksBackSince(configuration);
@@ -385,7 +400,9 @@ public final class Erasure {
       return false;
     }
     Long tidyUnder = leftChildren ? null : configuration.version();
-    update(order -> order.plus(through).after(before, now, began, tidyUnder));
+    Order.Pass ended = new Order.Pass(now, began.sequences(), before.passesAsked(), tidyUnder);
+    long made = update(order -> order.plus(through).after(ended)).round();
+    updateWait(wait -> wait.afterPass(before.round(), made));
     return true;
   }
 
@@ -436,8 +453,8 @@ public final class Erasure {
   }
 
   private Order order() throws InterruptedException {
-    Optional<Order.Stored> stored = Task.await(Order.read(control.metadata()));
-    return stored.isPresent() ? stored.get().order() : update(first -> first);
+    Optional<Order> stored = Task.await(Order.STORED.read(control.metadata()));
+    return stored.isPresent() ? stored.get() : update(first -> first);
   }
 
   private interface Step<T> {
@@ -485,7 +502,22 @@ public final class Erasure {
   }
 
   private Order update(UnaryOperator<Order> change) throws InterruptedException {
-    return Order.update(control.metadata(), env.loop().wallMillis(), change);
+    return Order.STORED.update(control.metadata(), Order.first(env.loop().wallMillis()), change);
+  }
+
+  private CompletableFuture<PassWait> readWait() {
+    return PassWait.STORED
+        .read(control.metadata())
+        .thenApply(stored -> noted(stored.orElse(PassWait.NONE)));
+  }
+
+  private PassWait updateWait(UnaryOperator<PassWait> change) throws InterruptedException {
+    return noted(PassWait.STORED.update(control.metadata(), PassWait.NONE, change));
+  }
+
+  private PassWait noted(PassWait wait) {
+    knowsOfWait = wait.isOpen();
+    return wait;
   }
 
   private ClusterMap map() {

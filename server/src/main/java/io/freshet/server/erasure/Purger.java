@@ -83,8 +83,16 @@ public final class Purger {
     }
   }
 
-  /** Asks whether a round is done, and which indexes an order still finds unclean. */
-  record Question(long round, Order order) {}
+  /**
+   * Asks whether a round is done, and which indexes an order still finds unclean.
+   *
+   * @param heedsPassWait null if release 0.5.0 asks
+   */
+  record Question(long round, Order order, @Nullable Boolean heedsPassWait) {
+    Question(long round, Order order) {
+      this(round, order, true);
+    }
+  }
 
   private final Environment env;
   private final Loop loop;
@@ -132,7 +140,7 @@ public final class Purger {
             HURRY,
             (_, question) -> {
               hurriedUntilNanos = loop.nanoTime() + HURRY_LASTS.toNanos();
-              return report(decode(question, Question.class)).thenApply(Purger::encode);
+              return reportToOperator(decode(question, Question.class)).thenApply(Purger::encode);
             });
     env.rpc()
         .serve(
@@ -165,6 +173,25 @@ public final class Purger {
       Rpc rpc, Rpc.Method<BytesValue, BytesValue> how, NodeId node, Question question) {
     return rpc.call(node, how, encode(question), REPORT_TIMEOUT)
         .thenApply(reply -> decode(reply, Report.class));
+  }
+
+  /** A gateway of 0.5.0 does not know that a round may wait for a pass. */
+  private CompletableFuture<Report> reportToOperator(Question question) {
+    if (question.heedsPassWait() != null) {
+      return report(question);
+    }
+    return PassWait.STORED
+        .read(control.metadata())
+        .thenApply(stored -> stored.orElse(PassWait.NONE))
+        .thenComposeAsync(
+            wait ->
+                wait.isOpen()
+                    ? completedFuture(
+                        new Report("waits for a pass over all rows", List.of(), null, null))
+                    : report(
+                        new Question(
+                            Math.max(question.round(), wait.completing()), question.order())),
+            loop);
   }
 
   /** It goes by the replicas that the node has now, since one may have come after the work. */
@@ -218,18 +245,17 @@ public final class Purger {
     Order ended = done;
     Futures.guard(
         loop,
-        Order.read(control.metadata())
+        Order.STORED
+            .read(control.metadata())
             .thenComposeAsync(
                 stored ->
-                    stored.isEmpty() || stored.get().order().round() == 0
+                    stored.isEmpty() || stored.get().round() == 0
                         ? completedFuture(true)
                         : isClean(ended)
                             .thenCompose(isClean ->
-                                isClean
-                                        && requireNonNull(ended).round()
-                                            == stored.get().order().round()
+                                isClean && requireNonNull(ended).round() == stored.get().round()
                                     ? completedFuture(true)
-                                    : carryOut(stored.get().order())),
+                                    : carryOut(stored.get())),
                 loop)
             .handleAsync(
                 (_, failure) -> {
