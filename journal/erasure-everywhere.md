@@ -41,6 +41,6 @@ Three nodes on three cores held 260,000 items in one shard, with no memory for a
 
 | Test | What it does | What it leaves out |
 |---|---|---|
-| `ErasureOfEverythingTest` | Random writes to plain, hiding, timed, linked and removed groups, children by HTTP, PostgreSQL and Kafka, dead letters and a given-up build. It searches all files, and the unpacked values and records | Derived groups, lives, splits and several nodes |
+| `ErasureOfEverythingTest` | Three nodes get random puts, patches, announcements, bulk rows, atomic writes and corrections, with lives and reused ids. The groups are plain, hiding, timed, linked, derived, looked up and removed, with children by HTTP, PostgreSQL and Kafka. There are dead letters, splits and a given-up build. It searches all files, and the unpacked values and records, also for values that edits replaced. A second run erases in the middle of an upgrade | Numbers and vectors, which `ErasureTest` has. In CI the earlier release is this tree at level 3 |
 | `UnaskedErasureTest` | Moves the clocks by 16 days, beside writes and backups | A backup of over five minutes, which `ShardBackupsTest` simulates |
-| `FullDiskTest` | Fills a real file system under drains and merges, an erasure, a second index and a split | Copies between nodes. It is skipped without mount namespaces |
+| `FullDiskTest` | Fills a real file system under drains and merges, an erasure, a second index, a split, and the copies of a node that joins | A backup, which writes to no node's disk. It is skipped without mount namespaces |

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -67,24 +68,51 @@ class FullDiskTest {
           .untilAsserted(
               () -> assertThat(node.get("/v1/config/change").body()).contains("settled"));
       applying.join();
+      await().untilAsserted(() -> assertThat(disk.namesIn("search")).hasSize(1));
 
       Thread splitting = Thread.startVirtualThread(() -> node.command("split", "2"));
       await().until(() -> disk.has("search/shard-1-index-0") || disk.has("search/shard-1-index-2"));
       outlastAFullDisk();
       splitting.join();
       await().untilAsserted(() -> assertThat(node.command("audit").exitCode()).isZero());
+
+      fillTheDiskOfANodeThatGetsCopies(dir.resolve("second"));
+    }
+  }
+
+  /** Whether writes pass meanwhile depends on whether its first copy has its vote yet. */
+  private void fillTheDiskOfANodeThatGetsCopies(Path dir) throws IOException {
+    try (SmallDiskNode joining = new SmallDiskNode(dir, disk, PLENTY_MIB)) {
+      disk = joining;
+      await().until(() -> disk.namesIn("raft/stores").toString().contains("shard"));
+      keepFull(() -> true);
+      recover();
+      await()
+          .untilAsserted(() ->
+              assertThat(node.get("/v1/status").json().path("shards"))
+                  .hasSize(2)
+                  .allMatch(shard -> shard.path("staging").size() == 2)
+                  .allMatch(shard -> shard.path("search").size() == 2));
+      await().untilAsserted(() -> assertThat(node.command("audit").exitCode()).isZero());
     }
   }
 
   private void outlastAFullDisk() throws IOException {
+    keepFull(() -> takeDown().status() != 200);
+    recover();
+  }
+
+  private void keepFull(BooleanSupplier meanwhile) throws IOException {
     disk.leaveFree(0);
     await()
         .during(Duration.ofSeconds(3))
         .until(() -> {
           disk.leaveFree(0);
-          return takeDown().status() != 200;
+          return meanwhile.getAsBoolean();
         });
+  }
 
+  private void recover() throws IOException {
     disk.leaveFree(ENOUGH_FOR_THE_LOG_MIB);
     await().untilAsserted(() -> assertThat(takeDown().status()).isEqualTo(200));
     takedowns++;

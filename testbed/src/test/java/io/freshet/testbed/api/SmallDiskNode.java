@@ -28,10 +28,20 @@ final class SmallDiskNode implements AutoCloseable {
 
   private final Path data;
   private final String address = "127.0.0.1:" + ServerProcess.freePort();
+  private final String peerAddress = "127.0.0.1:" + ServerProcess.freePort();
   private final Process shell;
 
   SmallDiskNode(Path dir, String yaml, int freeMib) throws IOException {
-    data = Files.createDirectory(dir.resolve("data"));
+    this(dir, freeMib, "--config=" + Files.writeString(dir.resolve("first.yaml"), yaml));
+  }
+
+  /** It joins the other's cluster. */
+  SmallDiskNode(Path dir, SmallDiskNode seed, int freeMib) throws IOException {
+    this(dir, freeMib, "--seeds=" + seed.peerAddress);
+  }
+
+  private SmallDiskNode(Path dir, int freeMib, String flag) throws IOException {
+    data = Files.createDirectories(dir.resolve("data"));
     ProcessBuilder command =
         ServerProcess.java(
             "-Xmx512m",
@@ -41,8 +51,8 @@ final class SmallDiskNode implements AutoCloseable {
             "--shards=1",
             "--data=" + data,
             "--http=" + address,
-            "--address=127.0.0.1:" + ServerProcess.freePort(),
-            "--config=" + Files.writeString(dir.resolve("first.yaml"), yaml));
+            "--address=" + peerAddress,
+            flag);
     command
         .command()
         .addAll(0, List.of("unshare", "-Urm", "sh", "-c", SCRIPT, "sh", data.toString()));
@@ -72,8 +82,12 @@ final class SmallDiskNode implements AutoCloseable {
 
   /** Whether the data folder has this one, with something in it. */
   boolean has(String folder) {
+    return !namesIn(folder).isEmpty();
+  }
+
+  List<String> namesIn(String folder) {
     String[] names = new File("/proc/" + shell.pid() + "/root" + data.resolve(folder)).list();
-    return names != null && names.length > 0;
+    return names == null ? List.of() : List.of(names);
   }
 
   @Override

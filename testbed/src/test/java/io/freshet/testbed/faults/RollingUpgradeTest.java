@@ -21,7 +21,7 @@ class RollingUpgradeTest {
   @Test
   void promisesHoldThroughAnUpgradeWithAKillAndARollback(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
-    String next = NextRelease.build(dir.resolve("next"));
+    String next = OtherRelease.next(dir.resolve("next"));
     Trial.Result result =
         new LocalTrial(
                 List.of(Fault.ROLLING_UPGRADE),
@@ -40,12 +40,12 @@ class RollingUpgradeTest {
     for (int node = 0; node < Nodes.Layout.COMBINED.size(); node++) {
       String[] aroundFinish =
           Files.readString(dir.resolve("n" + node + ".test.log"))
-              .split("writes the formats of level " + NextRelease.LEVEL, -1);
+              .split("writes the formats of level " + OtherRelease.NEXT_LEVEL, -1);
       assertThat(aroundFinish).hasSize(2);
       assertThat(aroundFinish[0])
-          .doesNotContain(NextRelease.READ_NEW_ENTRY, NextRelease.HEARD_NEW_MESSAGE);
+          .doesNotContain(OtherRelease.READ_NEW_ENTRY, OtherRelease.HEARD_NEW_MESSAGE);
       assertThat(aroundFinish[1])
-          .contains(NextRelease.READ_NEW_ENTRY, NextRelease.HEARD_NEW_MESSAGE);
+          .contains(OtherRelease.READ_NEW_ENTRY, OtherRelease.HEARD_NEW_MESSAGE);
       assertThat(aroundFinish)
           .noneMatch(log -> log.contains("is built anew") || log.contains("cannot open the index"));
     }

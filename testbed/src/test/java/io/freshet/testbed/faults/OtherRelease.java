@@ -13,12 +13,9 @@ import java.util.List;
 import java.util.Map;
 import javax.tools.ToolProvider;
 
-/**
- * Builds a release that could follow this one, from this tree's sources and the edits below. Its
- * new level has a log format and a message that this release cannot read.
- */
-final class NextRelease {
-  static final int LEVEL = Release.THIS.newestLevel() + 1;
+/** Builds other releases than this one, from this tree's sources and the edits below. */
+public final class OtherRelease {
+  static final int NEXT_LEVEL = Release.THIS.newestLevel() + 1;
 
   /** What a node prints when it first meets each. */
   static final String READ_NEW_ENTRY = "read a log entry of the next level";
@@ -27,11 +24,22 @@ final class NextRelease {
 
   private final Map<Path, String> sources = new LinkedHashMap<>();
 
-  private NextRelease() {}
+  private OtherRelease() {}
 
-  /** Gives the release's class path. */
-  static String build(Path folder) throws IOException {
-    NextRelease next = new NextRelease();
+  /** Gives the class path of a release that founds its clusters at the level before this one's. */
+  public static String former(Path folder) throws IOException {
+    OtherRelease former = new OtherRelease();
+    former.replace(
+        source("runtime", "level/Release"), "NEWEST_LEVEL = \\d+", "NEWEST_LEVEL = OLDEST_LEVEL");
+    return former.compile(Files.createDirectories(folder));
+  }
+
+  /**
+   * Gives the class path of a release that could follow this one. Its new level has a log format
+   * and a message that this release cannot read.
+   */
+  static String next(Path folder) throws IOException {
+    OtherRelease next = new OtherRelease();
     next.addLevel();
     next.changeLogFormat();
     next.changeIndexFormat();
@@ -41,7 +49,7 @@ final class NextRelease {
 
   private void addLevel() throws IOException {
     Path file = source("runtime", "level/Release");
-    replace(file, "NEWEST_LEVEL = \\d+", "NEWEST_LEVEL = " + LEVEL);
+    replace(file, "NEWEST_LEVEL = \\d+", "NEWEST_LEVEL = " + NEXT_LEVEL);
     replace(file, "Release.class.getPackage\\(\\).getImplementationVersion\\(\\)", "\"next\"");
   }
 
@@ -91,7 +99,7 @@ final class NextRelease {
         }
         $0\
         """
-            .formatted(LEVEL));
+            .formatted(NEXT_LEVEL));
     replace(file, "import io", "import com.google.protobuf.*;\n$0");
     addMembers(
         file,
@@ -114,7 +122,8 @@ final class NextRelease {
 
   private void addVersion(Path file) throws IOException {
     replace(file, " VERSION = \\d+", "$0 + 1");
-    replace(file, "(ByLevel.of\\([^;]*)VERSION\\)", "$1VERSION - 1).from(" + LEVEL + ", VERSION)");
+    replace(
+        file, "(ByLevel.of\\([^;]*)VERSION\\)", "$1VERSION - 1).from(" + NEXT_LEVEL + ", VERSION)");
   }
 
   private void addMembers(Path file, String note, String members) throws IOException {
