@@ -3,22 +3,23 @@ package io.freshet.sources.kafka;
 import io.freshet.model.Change;
 import io.freshet.model.LogEvent;
 import io.freshet.model.WriteResult;
+import io.freshet.model.config.Configuration;
 import io.freshet.sources.support.Context;
-import io.freshet.sources.support.Task;
-import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Until the upgrade is finished, sends of {@link LogEvent.Images} only what 0.5.0 reads. */
-record ImagesBefore06(Context context) implements WriteStep {
+record ImagesBefore06(Context context) implements Context.Writer {
   static Context over(Context context) {
-    return context.isSince06() ? context : new ImagesBefore06(context).before(context);
+    return context.isSince06() ? context : context.with(new ImagesBefore06(context));
   }
 
+  /** The configuration is the caller's, since children's own rows are written under another. */
   @Override
-  public List<WriteResult> write(Origin origin, List<? extends Change> changes)
-      throws InterruptedException {
-    return Task.await(WriteStep.send(context, origin, changes.stream().map(this::sent).toList()));
+  public CompletableFuture<List<WriteResult>> write(
+      Configuration configuration, Origin origin, List<? extends Change> changes) {
+    return context.writer().write(configuration, origin, changes.stream().map(this::sent).toList());
   }
 
   private Change sent(Change change) {
