@@ -37,7 +37,7 @@ Testers and fixers, all of them models, noted these by reading or saw them once.
 | Storage | `TermIndex.install` moves a whole merge on the writer, and each replica repeats the merges that follow a load |
 | | `DirectReads` has never run on aarch64. No test shows that `CacheKeeper` changes what is evicted |
 | | The loop still reads some links, debts, writers' windows and dead letters itself |
-| Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict. The timer of 15 days has never fired in a test |
+| Erasure | Once a tombstone's hiding group is cut, a source that sends the row again at the same version gets a conflict |
 | Backups | A job reads every manifest of its folder on the control leader. No job has run on many machines |
 | Upgrades | No real change of the index's files has gone through a level |
 | Keys | Scores use the rarity of words in all items, whatever a key's filter |
@@ -74,9 +74,6 @@ These were read in the code, unless a run is named.
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
 | Kafka | A mirror that stamps records anew may let an old snapshot end a gap. A takedown source whose `brokers` change has no first read |
 | Debezium | Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
-| Erasure | A 0.5.0 node that rewrites the order drops its wait for a pass, so a mixed cluster may confirm early. Before the finish, one row that needs the new rules stops a pass. That path was never run |
-| Backups | A failed backup's parts are removed only after a run succeeds. `restore --keys` silently skips a key whose name the new cluster has |
-| TLS | A renewed certificate can outlast its authority, whose expiry nothing reports |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 
 These fixes are known to be partial, and what remains has no test:
