@@ -11,6 +11,7 @@ Writes are ordered by life and then by version. A value that names no life is of
 
 `LifeVersion` is the comparison for debts, replies and the audit. In staging, `Lives` and `QuotedLives` settle the life before any other rule sees a version.
 A change still carries its life as a wrapper. Putting it into each of some twenty kinds of change would have touched every connector, so the types do not yet stop a new path from dropping it.
+`around` and `placedAt` keep the life, and connectors no longer take a placed change apart by hand. The next step is a type of its own for what staging accepts, which a bare change does not have. About 120 files pass lists of changes.
 
 ## Choices
 

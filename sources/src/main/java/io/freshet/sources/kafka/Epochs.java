@@ -129,8 +129,7 @@ public final class Epochs implements WriteStep {
 
   static Change dated(Change change, long epoch) {
     return epoch != 0 && change.lifeless() instanceof Change.Placed placed && placed.log() != null
-        ? new Change.Placed(placed.change(), placed.place(), placed.log().inEpoch(epoch))
-            .in(change.life())
+        ? change.placedAt(placed.place(), placed.log().inEpoch(epoch))
         : change;
   }
 

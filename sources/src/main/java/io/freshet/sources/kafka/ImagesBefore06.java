@@ -29,7 +29,6 @@ record ImagesBefore06(Context context) implements Context.Writer {
     LogEvent log = placed.log();
     return log == null || log.images() == null
         ? change
-        : new Change.Placed(placed.change(), placed.place(), log.with(log.images().before06()))
-            .in(change.life());
+        : change.placedAt(placed.place(), log.with(log.images().before06()));
   }
 }

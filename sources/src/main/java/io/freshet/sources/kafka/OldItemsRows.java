@@ -99,8 +99,7 @@ final class OldItemsRows implements WriteStep {
               && placed.log() != null
               && others.contains(change.group())
               && (isOfLaterSnapshot(placed.log()) || placed.log().images() != null)
-          ? new Change.Placed(placed.change(), placed.place(), placed.log().needingOrder())
-              .in(change.life())
+          ? change.placedAt(placed.place(), placed.log().needingOrder())
           : change;
     }
 

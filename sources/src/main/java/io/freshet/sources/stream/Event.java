@@ -61,7 +61,7 @@ public interface Event {
   /** The change as it goes to staging for this event. */
   default Change placed(Change change) {
     Change.Place place = inStream();
-    return (place == null ? change : new Change.Placed(change, place, log())).in(life());
+    return (place == null ? change : change.placedAt(place, log())).in(life());
   }
 
   /** Whether the source holds it after the event at this position. */
