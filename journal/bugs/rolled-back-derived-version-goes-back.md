@@ -15,7 +15,7 @@ A tester, a model that wrote none of the code, saw it once on real processes. Th
 
 ## The fix
 
-It also takes a cell that begins at or below that input's floor, in the edition of 0.6.0.
+`RemovedDerivations` takes any cell that begins at or below that input's floor, in the edition of 0.6.0. A later tester saw `pending: 0` while the input was owed, so `RecordBuilder` asks it too (`KeptToHideTest.groupThatARollbackBringsBackIsNotPendingBelowWhatItServed`).
 
 ## The test
 

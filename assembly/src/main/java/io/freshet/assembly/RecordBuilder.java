@@ -17,6 +17,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import io.freshet.staging.rules.FieldEdits;
 import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.RemovedDerivations;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -187,9 +188,10 @@ public final class RecordBuilder {
     }
     boolean isOutdated =
         (input.owed() != null && (!source.serveStale() || input.waitsForNextLife()))
+            || isOwedItsFirst(input)
             || (firstHop != null && isOwedItsFirst(firstHop));
-    if (cell.latest() == null && (isOutdated || isOwedItsFirst(input))) {
-      return result.with(pendingBehind(served, cell));
+    if (cell.latest() == null && isOutdated) {
+      return result.with(pendingBehind(served, stored, group));
     }
     return (isOutdated && cell.owed() == null) ? result.with(asPending(cell)) : result;
   }
@@ -202,14 +204,19 @@ public final class RecordBuilder {
   }
 
   /** If it were left absent, a filter that asks for the lack of some value would let it pass. */
-  private Cell pendingBehind(Row served, Cell absent) {
+  private Cell pendingBehind(Row served, Row stored, GroupSpec group) {
+    Cell absent = served.cell(group.id());
     List<GroupSpec> inputs = requireNonNull(sources.get(absent.group()));
     long changedAt =
         inputs.stream()
             .mapToLong(input -> served.cell(input.id()).changedAt())
             .reduce(absent.changedAt(), Math::max);
     // Staging never hears of this version, so it must be below any that staging may give.
-    return withoutValue(absent.at(changedAt).withOwed(Version.of(0)));
+    Version before =
+        group.derive() == null
+            ? null
+            : RemovedDerivations.lastVersion(configuration, stored, group.derive());
+    return withoutValue(absent.at(changedAt).withOwed(Version.max(before, Version.of(0))));
   }
 
   private boolean isKeptToHide(GroupSpec group, Cell cell) {

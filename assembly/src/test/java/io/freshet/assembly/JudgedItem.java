@@ -147,6 +147,10 @@ final class JudgedItem {
     return record().row().cell(id(group)).fields();
   }
 
+  Version shownVersion(String group) {
+    return record().row().cell(id(group)).highestShown();
+  }
+
   private ItemRecord record() {
     return new DueItems(configuration.schedule(), NOW.toEpochMilli())
         .judge(new RecordBuilder(configuration).build(ID, row(ID)));

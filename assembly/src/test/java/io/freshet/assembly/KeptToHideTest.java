@@ -404,6 +404,46 @@ class KeptToHideTest {
   }
 
   @Test
+  void staleInputWithoutAValueMakesWhatIsDerivedFromItPending() {
+    for (boolean hadOneInAnEarlierLife : new boolean[] {true, false}) {
+      JudgedItem item =
+          new JudgedItem(DERIVED.replace("captions: {f", "captions: {serve_stale: true, f"));
+      item.write(inLife(1, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
+      if (hadOneInAnEarlierLife) {
+        item.put("captions", "oats");
+      }
+      item.settle();
+      item.write(
+          inLife(
+              hadOneInAnEarlierLife ? 2 : 1,
+              new Change.Announce(ID, item.id("captions"), item.nextVersion())));
+
+      assertThat(item.served("terms")).isNull();
+    }
+  }
+
+  @Test
+  void groupThatARollbackBringsBackIsNotPendingBelowWhatItServed() {
+    String without =
+        "owner: catalog\ngroups:\n  catalog: {fields: {title: text}}\n  captions: {fields: {text: text}}\n";
+    JudgedItem item =
+        new JudgedItem(
+            without + "  terms: {derive: {from: [captions.text]}, fields: {words: keyword}}");
+    item.write(inLife(1, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
+    item.put("captions", "oats");
+    item.settle();
+    Version served = item.shownVersion("terms");
+
+    item.install(item.configuration.next(without));
+    item.write(inLife(2, new Change.Announce(ID, item.id("captions"), Version.of(1))));
+    item.install(item.configuration.rollback());
+    assertThat(item.shownVersion("terms")).isEqualTo(served);
+
+    item.write(inLife(2, new Change.Put(ID, item.id("captions"), Version.of(1), Fields.of("new"))));
+    assertThat(item.shownVersion("terms")).isGreaterThan(served);
+  }
+
+  @Test
   void inputThatWasKeptForAnOwedVerdictGoesOnceThatIsHarmless() {
     JudgedItem item = derived("oats");
     item.put("catalog", "spelt");

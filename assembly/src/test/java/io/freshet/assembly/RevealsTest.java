@@ -147,4 +147,20 @@ class RevealsTest {
   private static Cell cell(Configuration in, String group, String value) {
     return new Cell(in.group(group).id(), 1, Version.of(7), null, false, 0, Fields.of(value));
   }
+
+  @Test
+  void onlyANewWayForAServedLinkToHideNeedsItsLinksIndexed() {
+    String yaml =
+        "{owner: a, groups: {a: {fields: {by: keyword}}, b: {link: a.by, fields: {ends: timestamp, ban: boolean}%s}}%s}";
+    Configuration present = Configuration.parse(yaml.formatted("", ""));
+
+    assertThat(
+            List.of(
+                yaml.formatted("", ", serve: {until: b.ends}"),
+                yaml.formatted(", hide_when: {ban: true}", ""),
+                yaml.formatted(", required: true", "")))
+        .allMatch(next -> present.next(next).judgesServedLinks());
+    assertThat(present.next(yaml.formatted(", delete_pardons: true", "")).judgesServedLinks())
+        .isFalse();
+  }
 }

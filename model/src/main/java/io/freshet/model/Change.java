@@ -59,11 +59,11 @@ public sealed interface Change {
   }
 
   /** The change, in its life, as the event at a place. It replaces any place that it had. */
-default Change placedAt(Place place, @Nullable LogEvent log) {
- return new Placed(unplaced(), place, log).in(life());
-}
+  default Change placedAt(Place place, @Nullable LogEvent log) {
+    return new Placed(unplaced(), place, log).in(life());
+  }
 
-/** Names one write of one writer, so that a resend is applied once. */
+  /** Names one write of one writer, so that a resend is applied once. */
   record WriterSeq(String writer, long seq) {}
 
   /**

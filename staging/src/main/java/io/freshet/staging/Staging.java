@@ -151,6 +151,11 @@ public interface Staging {
    */
   CompletableFuture<Fence> settle(Fence token, Duration timeout);
 
+  /** Completes once the links of every served group are indexed, as a parent's token would. */
+  default CompletableFuture<?> awaitBackfills(Duration timeout) {
+    return settle(Fence.of(Parents.SPREAD_TOKEN, 0), timeout);
+  }
+
   /** Every shard's sequence, at or past each write acknowledged before this call. */
   CompletableFuture<Fence> fence();
 

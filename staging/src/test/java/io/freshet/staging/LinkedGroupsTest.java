@@ -314,6 +314,21 @@ class LinkedGroupsTest {
         .allMatch(item -> isCovered(cluster, settled, item));
   }
 
+  @Test
+  void soDoesARuleThatIsGivenToIt() {
+    StagingCluster cluster = new StagingCluster(1, CATALOG_ONLY);
+    cluster.write(linkAll(5000, "ada"));
+    cluster.releaseTime = RELEASE_TIME;
+    cluster.apply(LINKED);
+    cluster.write(List.of(rename("ada", 1)));
+
+    cluster.world.await(cluster.staging().awaitBackfills(Duration.ofMinutes(5)));
+
+    assertThat(cluster.items())
+        .hasSize(5000)
+        .allMatch(item -> nameOf("ada", 1).equals(item.row().cell(CREATOR).fields()));
+  }
+
   private static boolean isCovered(StagingCluster cluster, Fence fence, Staging.Item item) {
     return item.row().sequence() <= fence.sequence(cluster.map().shardOf(item.id()));
   }

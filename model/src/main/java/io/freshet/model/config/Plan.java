@@ -38,4 +38,17 @@ public record Plan(Configuration next, List<Step> steps) {
   public Configuration target() {
     return requireNonNullElse(next.building(), next);
   }
+
+  /** Whether it lets a linked group that is served already hide items in some further way. */
+  public boolean judgesServedLinks() {
+    Configuration was = present();
+    Configuration now = target();
+    return now.dependents().stream()
+        .anyMatch(group -> {
+          GroupSpec served = group.link() == null ? null : was.group(group.id());
+          return served != null
+              && (!was.hidingFields(served).containsAll(now.hidingFields(group))
+                  || (now.absenceHides(group) && !was.absenceHides(served)));
+        });
+  }
 }

@@ -22,7 +22,14 @@ final class Dependents {
     }
     Cell was = step.row().cell(input);
     Cell is = row.cell(input);
-    if ((was.owed() == null) == (is.owed() == null) && !was.isWithdrawn() && !is.isWithdrawn()) {
+    boolean losesStaleValue =
+        step.edition().isSince06()
+            && is.owed() != null
+            && (was.version() == null) != (is.version() == null);
+    if (!losesStaleValue
+        && (was.owed() == null) == (is.owed() == null)
+        && !was.isWithdrawn()
+        && !is.isWithdrawn()) {
       return decision;
     }
     for (Configuration index : step.configuration().indexes()) {

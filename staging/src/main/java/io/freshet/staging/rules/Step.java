@@ -223,10 +223,14 @@ record Step(
   }
 
   /**
-   * A derived group that a rollback brings back has a new id. Its earlier cell is among those of no
-   * group, ends in the same model, and begins alike unless the input has passed it since.
+   * What {@link RemovedDerivations} have shown above a version. Earlier editions knew only a cell
+   * that begins alike.
    */
   private @Nullable Version lastOfRemoved(Version plain, GroupSpec.Derivation derivation) {
+    if (edition.isSince06()) {
+      Version last = RemovedDerivations.lastVersion(configuration, row, derivation);
+      return last != null && last.isAfter(plain) ? last : null;
+    }
     Version input =
         derivation.hasSeveralGroups()
             ? Version.of(plain.part(0))
@@ -238,19 +242,12 @@ record Step(
           && configuration.group(cell.group()) == null
           && shown.isAfter(plain)
           && shown.lastPart() == derivation.model()
-          && (IntStream.range(0, requireNonNull(input).size())
-                  .allMatch(i -> shown.part(i) == plain.part(i))
-              || mayBeOfAnEarlierItem(shown, derivation))) {
+          && IntStream.range(0, requireNonNull(input).size())
+              .allMatch(i -> shown.part(i) == plain.part(i))) {
         highest = Version.max(highest, shown);
       }
     }
     return highest;
-  }
-
-  /** A new item may lack the first of several inputs, whose version then counts as 0. */
-  private boolean mayBeOfAnEarlierItem(Version derived, GroupSpec.Derivation derivation) {
-    Version reached = row.cell(derivation.inputGroups()[0]).highestShown();
-    return edition.isSince06() && reached != null && derived.part(0) <= reached.part(0);
   }
 
   Fields inputFor(GroupSpec derived, Cell input) {

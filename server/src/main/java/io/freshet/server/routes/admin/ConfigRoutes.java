@@ -161,6 +161,26 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Plan> prepared(Call call, Plan plan) {
+    return withLinksIndexed(plan).thenCompose(_ -> withGapsOpened(call, plan));
+  }
+
+  /** A parent's rule or time reaches only the items whose links are indexed. */
+  private CompletableFuture<?> withLinksIndexed(Plan plan) {
+    if (backend.isClosed() || !plan.judgesServedLinks()) {
+      return completedFuture(plan);
+    }
+    return backend
+        .staging()
+        .awaitBackfills(MAX_WAIT)
+        .exceptionally(failure -> {
+          throw new Refusal(
+              ErrorCode.TIMEOUT,
+              "nothing was applied, because a linked group can hide items only once its links are indexed, and %s; send the change again to go on waiting"
+                  .formatted(Futures.cause(failure).getMessage()));
+        });
+  }
+
+  private CompletableFuture<Plan> withGapsOpened(Call call, Plan plan) {
     return !mayReadAnew(plan)
         ? completedFuture(plan)
         : Sources.inBackground(() -> {
