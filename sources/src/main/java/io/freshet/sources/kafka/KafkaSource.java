@@ -392,8 +392,13 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public Context viewOf(Context whole, Activity activity) {
-    Context cluster = isDebezium ? ImagesBefore06.over(whole) : whole;
+  public Context viewOf(Context cluster, Activity activity) {
+    // A step writes under its own context's configuration, so it must lie above that of children.
+    Context view = rowsIn(cluster, activity);
+    return isDebezium ? ImagesBefore06.over(view) : view;
+  }
+
+  private Context rowsIn(Context cluster, Activity activity) {
     ChildEvents children = reader.children;
     if (children != null) {
       return new ChildCopier(cluster, filled, activity, children::itemOfUnfit).ofChildRows();

@@ -31,7 +31,7 @@ final class CapturedMySql implements CapturedDatabase {
   private final ServerProcess process = new ServerProcess("mysql");
   private final int port = ServerProcess.freePort();
   private final String password = UUID.randomUUID().toString().replace("-", "");
-  private final boolean isMariaDb;
+  final boolean isMariaDb;
 
   CapturedMySql() throws IOException {
     this("OFF");

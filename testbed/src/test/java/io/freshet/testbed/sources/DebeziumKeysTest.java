@@ -11,6 +11,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
+import io.freshet.runtime.level.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -257,6 +258,17 @@ class DebeziumKeysTest extends KafkaFixture {
 
     assertThat(rig.shown("a", "tags")).isEqualTo(hasExpired ? "{'tags':['de']}" : "{}");
     assertThat(rig.gaps().stream().anyMatch(gap -> gap.kind() == Doubt.LOSS)).isEqualTo(hasExpired);
+  }
+
+  @Test
+  void childrenAreReadBeforeAnUpgradeIsFinished() {
+    rig = new Rig(yaml(CHILDREN), folder);
+    rig.sources = rig.node.start(rig.staging, Release.FIRST_LEVEL);
+
+    post(event(0, "c", "{'id':1}", "'video':'a','tags':'one'"));
+    settle();
+
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['one']}");
   }
 
   @Test

@@ -113,13 +113,16 @@ final class DebeziumTrial {
   private int partitions = 3;
   private int skippedLogFiles = 4;
 
-  /** Only a node's crash, and a connector that has skipped changes, may fail a search. */
+  /** Only a node's crash may fail a search in any way. */
   private volatile boolean maySearchesFail;
+
+  /** A connector that has skipped changes may close searches by a gap. */
+  private volatile boolean hasSkippedChanges;
 
   /** Without lives, so may whatever can hide a reuse of an id, until an operator accepts that. */
   private volatile boolean mayHaveHiddenAReuse;
 
-  private volatile boolean hasAcceptedReuse;
+  private boolean hasFailedOver;
 
   /** Goes through the faults in an order that the seed chooses. */
   static void run(Callable<CapturedDatabase> servers, Path folder, Given... usual)
@@ -212,7 +215,7 @@ final class DebeziumTrial {
               System.out.println(Instant.now() + " " + fault);
               cause(fault);
               // Otherwise the next fault meets what this one has left undone.
-              if (maySearchesFail || random.nextBoolean()) {
+              if (maySearchesFail || hasSkippedChanges || random.nextBoolean()) {
                 awaitEqual();
               }
             }
@@ -328,6 +331,7 @@ final class DebeziumTrial {
     } else {
       writingDuring(connect::kill);
       promotion.run();
+      hasFailedOver = true;
       writingDuring(() -> connect.restartWith(connector(), database));
     }
   }
@@ -356,7 +360,7 @@ final class DebeziumTrial {
   }
 
   private void noteSkippedChanges() {
-    maySearchesFail = true;
+    hasSkippedChanges = true;
     mayHaveHiddenAReuse = true;
   }
 
@@ -427,10 +431,16 @@ final class DebeziumTrial {
   }
 
   private synchronized Http.Reply read() {
-    boolean mayFail = maySearchesFail();
+    boolean mayFail = maySearchesFail;
+    boolean mayClose = hasSkippedChanges;
     Http.Reply reply = http.post(0, "/v1/search", EVERYTHING);
     if (!reply.isOk()) {
-      assertThat(mayFail || maySearchesFail())
+      boolean isClosed =
+          reply.status() == 503 && reply.toString().contains("searches and gets are closed");
+      assertThat(
+              mayFail
+                  || maySearchesFail
+                  || (isClosed && (mayClose || hasSkippedChanges || isClosedForALife())))
           .as("a search may fail at %s: %s", Instant.now(), reply)
           .isTrue();
       if (onlyAsksForALife()) {
@@ -459,8 +469,17 @@ final class DebeziumTrial {
     return reply;
   }
 
-  private boolean maySearchesFail() {
-    return maySearchesFail || (lacksLives && mayHaveHiddenAReuse && !hasAcceptedReuse);
+  private boolean isClosedForALife() {
+    List<String> gaps =
+        sources()
+            .valueStream()
+            .flatMap(source -> source.path("gaps").valueStream())
+            .map(JsonNode::toString)
+            .toList();
+    return lacksLives
+        && mayHaveHiddenAReuse
+        && gaps.size() == 1
+        && gaps.getFirst().contains("paths.life");
   }
 
   private static List<Long> listedIn(JsonNode fields) {
@@ -479,7 +498,7 @@ final class DebeziumTrial {
   }
 
   private void readStep(String id) {
-    if (!histories.ids().contains(id)) {
+    if (!histories.ids().contains(id) && !rig.isServed(id)) {
       // It is a child's own row.
       return;
     }
@@ -520,9 +539,13 @@ final class DebeziumTrial {
   private void awaitEqual() {
     Rig.eventually(() -> {
       connect.assertAlive(connector());
-      sayYesTo("if the failover lost nothing");
       answerForConnect("Debezium's snapshot is still on its way");
-      answerForConnect("if Debezium went on from its offsets");
+      if (hasFailedOver) {
+        answerForConnect("if Debezium went on from its offsets");
+        if (database instanceof CapturedMySql server && server.isMariaDb) {
+          sayYesTo("if the failover lost nothing");
+        }
+      }
       if (doubts.haveAllOf(histories)) {
         answerForConnect("If it has sent every change");
       }
@@ -538,10 +561,10 @@ final class DebeziumTrial {
       assertThat(reply.json().path("stale_sources").valueStream().map(JsonNode::asString))
           .as(() -> sources().toString())
           .isEqualTo(onlyAsksForALife() ? List.of(ITEMS) : List.of());
-      hasAcceptedReuse = !reply.json().path("stale_sources").isEmpty();
     });
     doubts.noteCurrent();
     maySearchesFail = false;
+    hasSkippedChanges = false;
     requireRightReads();
   }
 
