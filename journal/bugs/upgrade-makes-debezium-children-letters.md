@@ -15,7 +15,7 @@ The fix of [batch-upsert-closes-searches](batch-upsert-closes-searches.md) put `
 
 ## The fix
 
-The step lies above every view.
+The step passes its caller's configuration on, and lies above every view.
 
 ## The test
 

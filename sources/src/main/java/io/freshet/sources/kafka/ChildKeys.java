@@ -207,7 +207,7 @@ final class ChildKeys {
     ItemId plain = ChildEvents.keyOf(event.event());
     Map<Integer, ItemId> others = new TreeMap<>();
     for (int i = 0; i < known.tables().size(); i++) {
-      ChildTables.Table other = known.tables().get(i);
+      ChildTables.Table other = known.at(i, own);
       if (i != index
           && !other.columns().isEmpty()
           && (i == 0 || hasAPast(event) || isRetired(other) || other.name().equals(own.name()))) {
@@ -270,7 +270,7 @@ final class ChildKeys {
           stored != null && stored.item() != null ? null : homeOf(claim, item, stored == null);
       ItemId former = home == null ? null : claim.others().get(home);
       // A row moves to its new key, since a later delete may name no other.
-      boolean moves = home != null && !known.tables().get(home).columns().equals(own.columns());
+      boolean moves = home != null && !known.at(home, own).columns().equals(own.columns());
       ItemId key = former == null || moves ? claim.key() : former;
       if (stored == null
           && home == null
@@ -298,7 +298,7 @@ final class ChildKeys {
         throws InterruptedException {
       ChildTables.Table own = known.tables().get(claim.index());
       for (Map.Entry<Integer, ItemId> other : claim.others().entrySet()) {
-        ChildTables.Table table = known.tables().get(other.getKey());
+        ChildTables.Table table = known.at(other.getKey(), own);
         Held row = held.get(other.getValue());
         boolean mayBeIt =
             table.columns().equals(own.columns()) ? isNew : !claim.event().isCreation();

@@ -49,6 +49,17 @@ record ChildTables(List<Table> tables) {
         key.getBytes(UTF_8).length <= Child.MAX_KEY_BYTES ? key : Child.keyOf(List.of(key)));
   }
 
+  /**
+   * The table at a place, as another sees it. Each made its plain keys of its own first columns.
+   */
+  Table at(int index, Table own) {
+    Table table = tables.get(index);
+    return table.name().equals(Name.ANY)
+        ? new Table(
+            Name.ANY, Iterables.find(tables, each -> each.name().equals(own.name())).columns(), 0)
+        : table;
+  }
+
   /** Negative if it is not listed. */
   int indexOf(Table table) {
     return Iterables.indexOf(

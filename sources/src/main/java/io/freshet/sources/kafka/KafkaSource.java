@@ -393,7 +393,6 @@ public final class KafkaSource implements Source {
 
   @Override
   public Context viewOf(Context cluster, Activity activity) {
-    // A step writes under its own context's configuration, so it must lie above that of children.
     Context view = rowsIn(cluster, activity);
     return isDebezium ? ImagesBefore06.over(view) : view;
   }

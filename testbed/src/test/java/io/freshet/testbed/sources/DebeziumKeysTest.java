@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows whose keys, ids or tables change. The events are as PostgreSQL's connector sends them. */
 class DebeziumKeysTest extends KafkaFixture {
@@ -269,6 +270,39 @@ class DebeziumKeysTest extends KafkaFixture {
     settle();
 
     assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['one']}");
+  }
+
+  @Test
+  void childrenOfEachTableAreFoundUnderTheirKeysFromBeforeTheUpgrade() {
+    rig = new Rig(yaml(CHILDREN + ", tables: [tag, label]"), folder);
+    rig.sources = rig.node.start(rig.staging, Release.FIRST_LEVEL);
+    for (String op : List.of("c", "d")) {
+      for (String name : List.of("tag", "label")) {
+        table = name;
+        post(event(0, op, "{'%s_id':'%1$s'}".formatted(name), "'video':'a','tags':'x'"));
+      }
+      settle();
+      assertThat(rig.shown("a", "tags")).isEqualTo(op.equals("c") ? "{'tags':['x','x']}" : "{}");
+      rig.stop();
+      rig.start();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "history-row-of-table-created-later",
+      withExceptions = AssertionError.class)
+  void historyRowIsNoChangeThoughItsKeyLacksItsEnd() {
+    String row = "'id':'a','title':'%s','end':'%s'";
+    connector = "mariadb";
+    start(OWNER);
+
+    post(event(0, "c", "{'id':'a'}", row.formatted("old", "2038-01-19T03:14:07.999999Z")));
+    post(event(0, "u", "{'id':'a'}", row.formatted("new", "2038-01-19T03:14:07.999999Z")));
+    post(event(0, "c", "{'id':'a'}", row.formatted("old", "2026-01-01T10:00:00.5Z")));
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).doesNotContain("old");
   }
 
   @Test
