@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +110,7 @@ final class EarlierCellLines {
             0,
             Marks.NONE.lineage(),
             inherited,
-            Stream.ofNullable(replaced(versions.get("replaced"), numbers)).toList(),
+            Optional.ofNullable(replaced(versions.get("replaced"), numbers)).stream().toList(),
             0,
             null,
             null,
