@@ -47,9 +47,9 @@ import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +84,7 @@ public final class StagingService {
   private final Room room;
   private final Crowding crowding;
   private final Splits splits;
-  private final SortedMap<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final NavigableMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private long localRows;
   private int replicaCount = 1;
 

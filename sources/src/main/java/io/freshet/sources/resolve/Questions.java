@@ -61,8 +61,9 @@ final class Questions<Q, R> {
       long expiresAt,
       CompletableFuture<R> answer) {
     @Override
+    @SuppressWarnings("ReferenceEquality") // Each question has an answer of its own.
     public boolean equals(@Nullable Object other) {
-      return other instanceof Ask<?, ?> ask && answer.equals(ask.answer);
+      return other instanceof Ask<?, ?> ask && answer == ask.answer;
     }
 
     @Override

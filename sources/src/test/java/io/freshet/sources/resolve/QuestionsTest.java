@@ -70,7 +70,8 @@ class QuestionsTest {
       List<Ask<String, String>> asks = new ArrayList<>();
       for (int n = 0; n < 200; n++) {
         String id = "id" + random.nextInt(20);
-        Priority priority = Priority.values()[random.nextInt(Priority.values().length)];
+        Priority priority =
+            List.of(Priority.values()).get(random.nextInt(Priority.values().length));
         asks.add(new Ask<>(id, ItemId.of(id), 0, priority, 0, new CompletableFuture<>()));
       }
       asks.forEach(line::offer);

@@ -38,6 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Uses each kind of group, source and write at random, and gives every value a word of its own. The
  * ids of items begin with v, those of creators with c, and those of networks with n.
  */
+@SuppressWarnings("InlineFormatString")
 final class TracedUse implements AutoCloseable {
   static final String GONE_FOR_GOOD =
       "  maker: {link: catalog.creator, fields: {name: text}}\n  draft: {fields: {body: text}}\n";
@@ -159,9 +160,11 @@ final class TracedUse implements AutoCloseable {
       }
       use("v" + item, Kind.CATALOG);
     }
-    int kinds = hasConnectors ? Kind.values().length : Kind.COMMENT.ordinal();
+    int kinds = hasConnectors ? Kind.values().length : List.of(Kind.values()).indexOf(Kind.COMMENT);
     for (int step = 0; step < 10 * ITEMS; step++) {
-      use("v" + random.nextInt(1 + random.nextInt(ITEMS)), Kind.values()[random.nextInt(kinds)]);
+      use(
+          "v" + random.nextInt(1 + random.nextInt(ITEMS)),
+          List.of(Kind.values()).get(random.nextInt(kinds)));
     }
     if (hasConnectors) {
       write(put(PROBE, "catalog", 1, "{}"));

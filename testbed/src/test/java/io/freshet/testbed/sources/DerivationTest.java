@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
+@SuppressWarnings("InlineFormatString")
 class DerivationTest {
   private static final String CATALOG =
       """

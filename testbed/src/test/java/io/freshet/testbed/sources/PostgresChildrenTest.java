@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables in which an item has many rows. */
+@SuppressWarnings("InlineFormatString")
 class PostgresChildrenTest extends PostgresFixture {
   private static final String SERIAL =
       "(id serial primary key, video_id text, tag text, note text)";

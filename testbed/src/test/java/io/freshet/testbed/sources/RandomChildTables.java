@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Child tables with every kind of key, seeded statements for them, and what their join gives. */
+@SuppressWarnings("InlineFormatString")
 public final class RandomChildTables {
   public static final List<String> ITEMS = List.of("v0", "v1", "v2", "v3", "v4", "v5");
 
