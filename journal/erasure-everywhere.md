@@ -33,6 +33,9 @@ The first version let a pass look only at changed rows once one had run under th
 
 That version also took any group with the same link for a successor, and so [emptied living parents](bugs/erasure-empties-living-parent-of-removed-group.md). And before `upgrade finish`, one row that needed the new rules stopped the whole pass. Such a pass now leaves only those rows.
 
+The wider test found two more bugs: [a mixed cluster confirmed early](bugs/mixed-cluster-confirms-erasure-early.md), and [children became dead letters](bugs/children-are-dead-letters-during-upgrade.md) during an upgrade.
+It also failed once by its own fault. Its lookup service kept the rows of ended items, and the audit sent them again, which put them into the log. The manual says to delete such rows at their source, and the test now does.
+
 ## Figures
 
 Three nodes on three cores held 260,000 items in one shard, with no memory for a copy. `erase ID` refilled the three replicas in turn in 70 s. All 129 writes and 129 searches meanwhile were right. That is one run.

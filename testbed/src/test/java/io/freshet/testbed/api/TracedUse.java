@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -201,6 +202,7 @@ final class TracedUse implements AutoCloseable {
             "{\"version\":%d,\"fields\":{\"shelf\":\"%s\"}}"
                 .formatted(++version, text(id, "shelf")));
         write("{'id':'%s','group':'stock','announce':%d}".formatted(id, version));
+        var _ = settledRecord(id);
       }
       case BULK_ROW -> send("?bulk=nightly", catalog(id));
       case ATOMIC -> send("?atomic=true", catalog(id), moderation(id));
@@ -210,6 +212,7 @@ final class TracedUse implements AutoCloseable {
         send("?replaces=any&correct=" + node.command("fence").out().strip(), right);
       }
       case NEXT_ITEM -> {
+        deleteStock(id);
         if (!lives.containsKey(id) || random.nextBoolean()) {
           write(deletion(id));
         }
@@ -269,6 +272,7 @@ final class TracedUse implements AutoCloseable {
       case 'c' -> write(put(id, "creator", ++version, "{}"));
       case 'n' -> write(put(id, "network", ++version, "{}"));
       default -> {
+        deleteStock(id);
         if (hasConnectors) {
           sql(
               "delete from comments where item = '%1$s'; delete from ratings where id = '%1$s'"
@@ -279,6 +283,11 @@ final class TracedUse implements AutoCloseable {
         write(deletion(id));
       }
     }
+  }
+
+  /** The audit would send a row again that its source still has. */
+  private void deleteStock(String id) {
+    stock.remove("/stock/" + id);
   }
 
   /** Sends a deleted item values that its tombstone keeps. */
@@ -302,22 +311,25 @@ final class TracedUse implements AutoCloseable {
         .toList();
   }
 
-  /** Of all items, hidden ones too, once nothing is being looked up or derived. */
+  /** Of all items, hidden ones too. */
   Map<String, JsonNode> records() {
     Map<String, JsonNode> records = new TreeMap<>();
-    for (int item = 0; item < ITEMS; item++) {
-      String target = "/v1/items/v" + item + "?include_hidden=true";
-      eventually(() -> {
-        Caller.Answer answer = node.get(target);
-        assertThat(answer.status()).isIn(200, 404);
-        JsonNode groups = answer.json().path("groups");
-        assertThat(List.of("stock", "tokens", "echo", "creator", "network"))
-            .as(answer.body())
-            .noneMatch(group -> groups.path(group).has("pending"));
-        records.put(target, groups);
-      });
-    }
+    IntStream.range(0, ITEMS).forEach(item -> records.put("v" + item, settledRecord("v" + item)));
     return records;
+  }
+
+  /** Waits until nothing of the item is being looked up, derived or linked. */
+  private JsonNode settledRecord(String id) {
+    AtomicReference<JsonNode> groups = new AtomicReference<>();
+    eventually(() -> {
+      Caller.Answer answer = node.get("/v1/items/" + id + "?include_hidden=true");
+      assertThat(answer.status()).isIn(200, 404);
+      groups.set(answer.json().path("groups"));
+      assertThat(List.of("stock", "tokens", "echo", "creator", "network"))
+          .as(answer.body())
+          .noneMatch(group -> groups.get().path(group).has("pending"));
+    });
+    return groups.get();
   }
 
   String word(String id, String field) {
