@@ -105,3 +105,9 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 Unclean elections in Kafka; a hung disk in `freshet faults`; fan-outs on a full disk; more than 48 nodes on one machine; the console with keys;
 large messages or TLS through a node that carries an assembler's.
+
+## From the fixes of lookups
+
+- A change of configuration or a split makes a new `Pause` and `Budget`, so a `Retry-After` is forgotten.
+- While 256 parents spread, `ParentSpreader.openLiveParents` takes a parent that a bulk job announced for a live one.
+- On saturated cores, `all-at-once` twice went on with its bulk job while live changes fell 39 s or more behind.

@@ -33,3 +33,21 @@ A mark in the cell would have carried "announced in bulk" through splits, but it
 For the same reason a live write that changes nothing can make a bulk debt live. A restore is a bulk job, so the lookups that it leaves were bulk already.
 
 Hot items and stuck debts never run out, and strict priority would never end a job. Bulk work therefore gets one of their requests in 16.
+
+## All three at once
+
+`bench --scenario all-at-once --cores 0 --items 10000 --rate 500 --queries 10 --seconds 45 --rehearsal 0`. Three nodes and the load shared three cores of a busy machine, and used nearly all of them.
+The last two rows each have two phases. They add `--rate 100 --probes 2`, which was chosen after the failures above them.
+
+| Nodes | `--scale` | Slowest change | Searches that found the least found hot item | Result |
+|---|---|---|---|---|
+| Fixed, with a draft in which the job ended before the split | 1 | 2.8 s | 100% | Passed |
+| Fixed, while a build and tests used the same cores | 0.5 | 6.4 s | 100% | Failed |
+| Fixed | 0.5 | 1.6 s | 98.9% | Failed |
+| Fixed, at a load average of 130 | 0.5 | 79 s | 99.4% | Failed |
+| Fixed, with 12% of the cores' time stolen | 1 | 39 s, and 5.03 s among the scenario's own | 99.7% | Failed |
+| Release 0.5.0 | 0.25 | 41 s and 21 s | 0.3% and 1.2% | Failed |
+| Fixed | 0.25 | Under 5 s, and 1.3 s | 99.1% and 99.5% | Passed |
+
+An item is pending once when it turns hot, which can cost a short run its 99%. In the one run that logged its misses, only the first search missed.
+In the two very late runs the ordinary traffic fell behind. A lack of CPU is the likely cause, but that is not proved, and the full size has yet to be run on cores of its own.
