@@ -17,6 +17,10 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Debezium's rows](debezium-rows.md) | What is inferred from events, what is withheld, and what is refused? |
 | [Each table's own progress](progress-of-tables.md) | How do PostgreSQL's copies, sweeps and children end equal to the join? |
 | [Erasure everywhere](erasure-everywhere.md) | Which stores does erasure reach, and what must background work reserve? |
+| [Lookups in order](lookups-in-order.md) | How do hot items stay searchable, and bulk work stay behind live work? |
+| [Two copies](two-copies.md) | How does one lost node fail no search? |
+| [The hard window](hard-window.md) | How much may a shard acknowledge? What its index has just served. |
+| [The heap's shares](heap-shares.md) | Do they add up to less than the heap? |
 | [Outages](outages-by-one-request-or-fault.md) | What keeps one request or one fault from stopping a node? |
 | [Copies of cases](copies-of-cases.md) | Which testers' scripts had to change after a fix, and how? |
 | [Room in the test run](room-in-ci.md) | How was the full run shortened? Two builds side by side, and more JVMs. |
