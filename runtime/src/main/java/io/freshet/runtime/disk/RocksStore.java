@@ -186,11 +186,23 @@ final class RocksStore implements KeyValueStore {
     // An iterator keeps the tables that it began with. One that is still live was flushed
     // meanwhile.
     await(() -> {
+      deleteUnusedTables();
       List<String> live =
           Lists.transform(database.getLiveFilesMetaData(), LiveFileMetaData::fileName);
       return before.stream()
           .allMatch(table -> !Files.exists(table) || live.contains("/" + table.getFileName()));
     });
+  }
+
+  /** RocksDB leaves a table whose last user was a get until its next flush or compaction. */
+  private void deleteUnusedTables() {
+    use(
+        "purge",
+        () -> {
+          database.disableFileDeletions();
+          database.enableFileDeletions();
+          return true;
+        });
   }
 
   private List<Path> tableFiles() throws IOException {
