@@ -24,6 +24,18 @@ The configuration with which a cluster is founded passes no route, so its gaps e
 - **Leaving the gaps of padded ids out of a snapshot's open gaps,** since no reload ends them. The snapshot then spared other writers' values without its question, and `StoredPaddedIdTest` failed.
 - **Asking the lookup before each new item is staged** was weighed against following the notices, and not built. It would leave no moment in which a later item is served, but would tie every write of the owner to the lookup's health for good.
 
+## Imports
+
+Six bugs had one cause: an import's effects counted from when they applied, or by versions that order nothing. The rule is that all of them count from the export's fence: rows, marks and withdrawals.
+Refusing imports into a group that a log orders was weighed and not built, since an import is the remedy for a topic whose snapshot has expired.
+Two fences with no write to a shard between them are equal there. An older export's mark then keeps a row until the next import, though it ends no gap.
+
+## Leads that were settled
+
+- An owner without lives is an obstacle to `upgrade finish` (`KafkaSource.obstaclesToNewDefaults`).
+- By reading: a source whose `brokers` change needs no first read. Another cluster's topic has another id, which opens a gap.
+- Two more were bugs: [unlisted topics](bugs/unlisted-topic-forgets-its-offsets.md) and [lost commits](bugs/lost-commit-hides-lost-events.md).
+
 ## What it costs
 
 A connector that starts over closes searches until its snapshot is swept. A topic of takedowns that has lost events, or has only a snapshot on demand, needs a reload or a yes. Each bug's file has its own cost.
@@ -32,6 +44,5 @@ Four older scripts now need the yes that a refusal names, and were run with it: 
 
 ## What remains
 
-- Questions on truncations and on compacted topics are still dead letters, and no gaps. Only an answer removes one, but replies stop naming a source that is removed with such a question open.
-- What 0.5.0 noted as read is believed, since the evidence is gone. One new snapshot mends such a cluster.
+- A question about other writers' values after a truncation names its source and closes nothing, as one after a sweep does. Its letter is still what an operator answers, and the source's state follows the letters.
 - Whether a snapshot was asked for by a signal is told from its events. Connect is asked only whether two topics have the same writer, and whether a snapshot has ended.

@@ -72,14 +72,13 @@ These were read in the code, unless a run is named.
 | Lives | The types still allow a change to drop its life |
 | Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
-| Kafka | A mirror that stamps records anew may let an old snapshot end a gap. A takedown source whose `brokers` change has no first read |
+| Kafka | A mirror that stamps records anew may let an old snapshot end a gap |
 | Debezium | A sweep reported a takedown as standing whose delete was staged too, and the letter stayed (seen once; the delete may have been waiting in `MovedRows`). Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 
 These fixes are known to be partial, and what remains has no test:
 
-- An item that arrives after a lookup's reload is served until the lookup answers. A table that is added to a connector before it has streamed any change looks empty. An unfenced import still withdraws a later import's rows.
-- Questions on truncation and compaction are still dead letters, outside the one store of doubts. Reads that 0.5.0 noted are believed.
+- After a lookup's reload, an item whose link a child holds is served until the lookup answers. An unfenced import still withdraws later bulk rows that reported no job.
 
 Two checkers were changed with the fixes, and models that wrote no fix read them:
 

@@ -23,4 +23,4 @@ The reload waits until the owner's sources have caught up. `LaterItems` then fol
 
 ## The cost
 
-The gap lasts while a source of the owner is behind. Each later write of an item without a value costs one lookup, until a complete import. Such an item is served until the answer comes, as it is before any takedown has been read.
+The gap lasts while a source of the owner is behind. Each later write of an item without a value costs one lookup, until a complete import. [A later fix](later-item-is-served-until-its-lookup-answers.md) keeps such an item from being served meanwhile.

@@ -15,12 +15,13 @@ The proof of an empty table joined today's settings with the offset of a snapsho
 
 ## The fix
 
-The settings count only if Freshet has seen them before the connector committed a streamed change. That sight is stored. Otherwise the read needs a snapshot, an import or a yes.
-What remains is a table that is added before its database has committed anything since the snapshot. Connect then answers exactly as it does for an empty table.
+The settings count only if Freshet has seen them before the connector committed a streamed change. `CopiedTables` stores the settings that any source saw then, so a table that is added afterwards is told from an empty one. Otherwise the read needs a snapshot, an import or a yes.
+One case cannot be decided: a table that is added after the snapshot, before any change has been streamed, and before Freshet first asks Connect.
+Connect's settings, offsets and topics are then exactly those of an empty table, which must count as read.
 
 ## The test
 
-`KafkaFirstReadTest.tableIsEmptyOnlyIfItWasCapturedBeforeItsConnectorStreamed`.
+`KafkaFirstReadTest.tableIsEmptyOnlyIfItWasCapturedBeforeItsConnectorStreamed` and `whatAnotherSourceSawOfTheConnectorTellsAnAddedTableFromAnEmptyOne`.
 
 ## The cost
 

@@ -23,4 +23,5 @@ Such an import ends no gap, and withdraws other writers' values only if `--versi
 
 ## The cost
 
-Both need `--fence` now. Rows of another import between the export and the command are still withdrawn, as nothing tells them from last night's.
+Both need `--fence` now. So does an import whose files are older than another import's job, if it would withdraw anything.
+A copy with a new time is, byte for byte, a fresh export that lacks those rows. Bulk writes that report no job leave no time to compare with.

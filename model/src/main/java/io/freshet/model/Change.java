@@ -370,12 +370,26 @@ public sealed interface Change {
    *     applies only if the cell still has it. It may be the owed version, which settles that debt
    * @param absentAt the source's version at which it lacks the row, if that is known. It settles a
    *     debt up to that version, and only a higher one serves the row again
+   * @param datedAt the sequence just after its export's fence; 0 for that at which it applies
    */
-  record Withdraw(ItemId id, int group, @Nullable Version examined, @Nullable Version absentAt)
-      implements Change {}
+  record Withdraw(
+      ItemId id, int group, @Nullable Version examined, @Nullable Version absentAt, long datedAt)
+      implements Change {
+    public Withdraw(ItemId id, int group, @Nullable Version examined, @Nullable Version absentAt) {
+      this(id, group, examined, absentAt, 0);
+    }
+  }
 
-  /** Says that a reload has found the row at its source, so that the reload's sweep spares it. */
-  record Seen(ItemId id, int group) implements Change {}
+  /**
+   * Says that a reload has found the row at its source, so that the reload's sweep spares it.
+   *
+   * @param datedAt as in {@link Withdraw}
+   */
+  record Seen(ItemId id, int group, long datedAt) implements Change {
+    public Seen(ItemId id, int group) {
+      this(id, group, 0);
+    }
+  }
 
   /**
    * Makes a group owed because an event could not be used, until its source sends a version above

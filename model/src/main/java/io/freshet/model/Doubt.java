@@ -13,6 +13,10 @@ public enum Doubt {
   UNFILLED("unfilled", false),
   /** A reload lacks other writers' values, and an operator has been asked about them. */
   UNDECIDED("undecided", false),
+  /**
+   * A dead letter asks about a truncation, a compaction or a sweep, or its yes is being acted on.
+   */
+  QUESTION("question", false),
   /** A lookup has made up for a loss, except in the ids that only the lost events named. */
   UNKNOWN_IDS("unknown-ids", false),
   /** A lookup has made up for a loss, and is asked about each item that has come since. */
@@ -79,6 +83,8 @@ public enum Doubt {
       case LOST_BY_SETTINGS ->
           new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
       case UNFILLED, UNKNOWN_IDS, LATER_ITEMS -> new Rule(Closes.NONE, Proof.RELOAD);
+      // One that may stand for a missing delete has a gap of another kind beside it.
+      case QUESTION -> new Rule(Closes.NONE, Proof.OPERATORS_WORD);
       case UNDECIDED -> new Rule(Closes.NONE, Proof.RELOAD, Proof.OPERATORS_WORD);
       // A reload may spell the ids as before.
       case PADDED_IDS -> new Rule(Closes.NONE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);

@@ -29,6 +29,10 @@ public final class FirstReadGaps {
     return "%s can hide items, and does not count as read, because %s".formatted(group.name(), why);
   }
 
+  public static String vouching(String source) {
+    return "If you know that no row is missing, run `freshet sources resume %s`".formatted(source);
+  }
+
   /** A source that also brings the items holds them back by itself, if there are none yet. */
   public static boolean bringsTheItems(Configuration configuration, String source) {
     return configuration

@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import com.google.common.collect.Maps;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -17,11 +19,15 @@ import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.FirstReads;
+import io.freshet.sources.support.ReadScope;
 import io.freshet.sources.support.Stored;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -85,16 +91,37 @@ public final class SourceBackups {
   /** The group whose topics the source has read to their end once. Tables are copied again. */
   public Optional<JsonNode> firstRead(String source) throws InterruptedException {
     GroupSpec group = groupOfTopics(source);
-    return group != null && new FirstReads(context).hasEnded(source, group)
-        ? Optional.of(Json.MAPPER.createObjectNode().put("group", group.name()))
+    FirstReads reads = new FirstReads(context);
+    return group != null && reads.hasEnded(source, group)
+        ? Optional.of(
+            Json.MAPPER
+                .createObjectNode()
+                .put("group", group.name())
+                .put("proven", !reads.isOnlyBelieved(source, group))
+                .set(
+                    "feeds",
+                    Json.MAPPER.<JsonNode>valueToTree(
+                        ReadScope.of(configuration, source, group).feeds())))
         : Optional.empty();
   }
 
   public void restoreFirstRead(String source, JsonNode value) throws InterruptedException {
     GroupSpec group = configuration.group(value.path("group").asString(""));
-    if (group != null) {
-      new FirstReads(context).noteRestored(source, group);
+    if (group != null && isProven(value)) {
+      // The configuration of a load names no sources.
+      List<String> feeds = value.path("feeds").valueStream().map(JsonNode::asString).toList();
+      new FirstReads(context)
+          .store(
+              source,
+              group,
+              new ReadScope(feeds, ReadScope.of(configuration, source, group).fields()));
+    } else if (group != null && FirstReadGaps.canHide(configuration, group)) {
+      context.gaps().add(FirstReadGaps.of(source, group, ""));
     }
+  }
+
+  private static boolean isProven(JsonNode read) {
+    return read.path("proven").asBoolean(false);
   }
 
   /** Read them after the checkpoints, which may have passed them. Groups go by name. */
@@ -120,8 +147,13 @@ public final class SourceBackups {
     }
   }
 
-  /** What a backup's gaps would close, though release 0.5.0 did not, each with its remedy. */
-  public static List<String> obstaclesAmong(List<JsonNode> gaps, Configuration saved) {
+  /**
+   * What a backup would close, though release 0.5.0 did not, each with its remedy.
+   *
+   * @param reads its ended first reads, by source
+   */
+  public static List<String> obstaclesAmong(
+      List<JsonNode> gaps, Map<String, JsonNode> reads, Configuration saved) {
     List<Gap> known = new ArrayList<>();
     for (JsonNode value : gaps) {
       GroupSpec group = saved.group(value.path("group").asString(""));
@@ -129,7 +161,14 @@ public final class SourceBackups {
         known.add(gapOf(value, group));
       }
     }
-    return NewDefaults.obstaclesAmong(known, saved);
+    Set<String> accountedFor =
+        new HashSet<>(Maps.filterValues(reads, SourceBackups::isProven).keySet());
+    known.stream()
+        .filter(gap -> gap.kind().isFirstRead())
+        .forEach(gap -> accountedFor.add(gap.source()));
+    List<String> obstacles = new ArrayList<>(NewDefaults.obstaclesAmong(known, saved));
+    obstacles.addAll(NewDefaults.unprovenReads(accountedFor, saved));
+    return obstacles;
   }
 
   private static Gap gapOf(JsonNode value, GroupSpec group) {

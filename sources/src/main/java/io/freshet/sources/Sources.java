@@ -31,7 +31,9 @@ import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.resolve.LookupSettings;
 import io.freshet.sources.resolve.NextValues;
+import io.freshet.sources.resolve.UnaskedItems;
 import io.freshet.sources.stream.DeadLetters;
+import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.LetterPass;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.stream.Source.Problem;
@@ -187,7 +189,13 @@ public final class Sources implements AutoCloseable {
    */
   public CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes) {
-    return intake.write(configuration, origin, changes);
+    ClusterMap map = view.map();
+    List<GroupSpec> unasked = map == null ? List.of() : UnaskedItems.groupsIn(map, configuration);
+    return map == null || unasked.isEmpty()
+        ? intake.write(configuration, origin, changes)
+        : new UnaskedItems(
+                contextOf(map, configuration).with(intake), unasked, lookupsOf(configuration))
+            .write(origin, changes);
   }
 
   /** Gives a search back, with the values in its filter spelled as their sources stage them. */
@@ -259,6 +267,25 @@ public final class Sources implements AutoCloseable {
       ImportSweep sweep, Sweep.Cursor cursor, Sweep.Scope scope) {
     Activity activity = new Activity(sweep.group().name(), "sweep", environment.meters());
     return inBackground(() -> sweep.page(deployed().context, activity, cursor, scope));
+  }
+
+  /** Completes once these rows of a complete import, which tombstones have refused, are safe. */
+  public CompletableFuture<Boolean> keepRefused(List<Change.Valued> rows) {
+    return rows.isEmpty()
+        ? completedFuture(true)
+        : inBackground(() -> {
+          Context context = deployed().context;
+          Configuration configuration = context.configuration();
+          List<String> owners =
+              configuration.sourcesOf(requireNonNull(configuration.group(configuration.owner())));
+          for (Gap gap : context.gaps().ofGroup(configuration.owner())) {
+            if (gap.kind().isEndedBy(Proof.RELOAD) && owners.contains(gap.source())) {
+              ImportedRow.keep(context, activityOf(gap.source()), rows);
+              break;
+            }
+          }
+          return true;
+        });
   }
 
   /** How far each group's background audit has come. */
@@ -423,7 +450,7 @@ public final class Sources implements AutoCloseable {
         () -> requireNonNull(view.map()).shards().size(),
         staging,
         metadata,
-        intake,
+        this::write,
         intake.wakeUps,
         () -> environment.disk().folder("scratch"),
         environment.level()::current);

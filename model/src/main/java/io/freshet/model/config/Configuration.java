@@ -91,6 +91,15 @@ public record Configuration(
     return group.lookup() == null ? null : "lookup";
   }
 
+  /** Whether Debezium fills the group with no version named, so that no export has its versions. */
+  public boolean isOrderedByLog(GroupSpec group) {
+    return sources.values().stream()
+        .anyMatch(source ->
+            fills(source, group)
+                && source.path("format").asString("").equals("debezium")
+                && !source.path("paths").has("version"));
+  }
+
   /** The names of the sources that fill a group. */
   public List<String> sourcesOf(GroupSpec group) {
     return sources.entrySet().stream()

@@ -1,6 +1,7 @@
 package io.freshet.sources.kafka;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -11,12 +12,22 @@ import java.util.regex.PatternSyntaxException;
 /** Which tables a Debezium connector reads, by its settings and the names that it gives topics. */
 record CapturedTables(Map<String, String> settings) {
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
+  private static final Pattern ON_TABLES =
+      Pattern.compile(
+          "topic\\.(prefix|delimiter)|.*clude(\\.collection)?\\.list|transforms(\\..*\\.type)?"
+              + "|snapshot\\.(mode|select\\.statement\\.overrides)");
   private static final Set<String> COPYING =
       Set.of("initial", "initial_only", "always", "when_needed");
 
   /** What the names of its tables' topics begin with. */
   String prefix() {
     return settings.get("topic.prefix") + delimiter();
+  }
+
+  /** The others may hold secrets. */
+  CapturedTables withoutOtherSettings() {
+    return new CapturedTables(
+        Map.copyOf(Maps.filterKeys(settings, key -> ON_TABLES.matcher(key).matches())));
   }
 
   boolean captures(String topic) {

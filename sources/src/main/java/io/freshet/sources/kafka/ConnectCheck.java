@@ -114,18 +114,29 @@ final class ConnectCheck {
         });
   }
 
-  /**
-   * Whether a writer has committed a change of its database's log. Its settings may then be newer
-   * than its snapshot.
-   */
-  boolean hasStreamed(Secrets secrets, String topic) throws IOException {
+  /** How far a connector's committed offset shows it to have come. */
+  enum Stage {
+    COPYING,
+    COPIED,
+    STREAMING
+  }
+
+  /** The topic's writers. Their settings are read before their offsets. */
+  Map<CapturedTables, Stage> stagesOf(Secrets secrets, String topic) throws IOException {
     HttpService connect = new HttpService(address, secrets);
+    Map<CapturedTables, Stage> stages = new HashMap<>();
     for (Connector writer : requireWriters(connect, topic)) {
-      if (hasOffset(connect, writer, topic, (_, _, offset) -> isOfAChange(offset))) {
-        return true;
+      Stage stage = Stage.COPYING;
+      if (hasOffset(
+          connect, writer, topic, (_, _, offset) -> isPast(offset, Snapshot.Taken.UNKNOWN))) {
+        stage =
+            hasOffset(connect, writer, topic, (_, _, offset) -> isOfAChange(offset))
+                ? Stage.STREAMING
+                : Stage.COPIED;
       }
+      stages.put(writer.tables(), stage);
     }
-    return false;
+    return stages;
   }
 
   /**

@@ -29,12 +29,20 @@ record ConnectWatch(KafkaSource source, Context context) {
 
   void run(Failovers failovers, Secrets secrets) throws InterruptedException {
     ConnectCheck connect = source.connectCheck;
+    long lossyAt = 0;
     for (int due = 0; connect != null && source.isDebezium; due--, Thread.sleep(PERIOD)) {
       try {
         failovers.review(connect, secrets);
         if (due <= 0) {
-          review(connect.losses(secrets, source.topics));
-          due = PERIODS_A_CHECK;
+          for (String topic : source.topics) {
+            new CopiedTables(context, connect, secrets).note(topic);
+          }
+          // Release 0.5.0 could not end such a gap, so until the finish only that command asks.
+          lossyAt =
+              context.isSince06() && review(connect.losses(secrets, source.topics), lossyAt)
+                  ? System.currentTimeMillis()
+                  : 0;
+          due = lossyAt == 0 ? PERIODS_A_CHECK : 0;
         }
       } catch (IOException | InvalidInputException _) {
         // Each doubt says what it waits for, and `sources check` why Connect does not answer.
@@ -42,7 +50,12 @@ record ConnectWatch(KafkaSource source, Context context) {
     }
   }
 
-  private void review(List<Problem> losses) throws InterruptedException {
+  /**
+   * Says whether the settings lose changes.
+   *
+   * @param lossyAt the time of the last look, if that found them to; else 0
+   */
+  private boolean review(List<Problem> losses, long lossyAt) throws InterruptedException {
     List<Gap> found = unvouched(losses).stream().map(this::gapOf).toList();
     for (Gap gap : found) {
       context.gaps().add(gap);
@@ -51,23 +64,51 @@ record ConnectWatch(KafkaSource source, Context context) {
     if (found.isEmpty() && !open.isEmpty()) {
       Gap left =
           Gap.of(
-              Doubt.LOST_BY_SETTINGS,
-              source.name,
-              source.group.id(),
-              "",
-              "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`"
-                  .formatted(source.name));
+                  Doubt.LOST_BY_SETTINGS,
+                  source.name,
+                  source.group.id(),
+                  "",
+                  "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`"
+                      .formatted(source.name))
+              .datedAt(lossyAt == 0 ? System.currentTimeMillis() : lossyAt);
       context
           .gaps()
           .replace(
               Proof.CLEAN_SCAN, open, left.withAccepted(open.stream().allMatch(Gap::accepted)));
+      // A snapshot may have been swept before this look.
+      context
+          .gaps()
+          .end(
+              Proof.RELOAD,
+              left.group(),
+              new SnapshotLog(source, context, () -> {}).mendedAmong(List.of(left)));
     }
+    return !found.isEmpty();
   }
 
   /** The findings as one, unless there are none or an operator has vouched for just these. */
   Optional<Problem> unvouched(List<Problem> losses) throws InterruptedException {
     String vouched = losses.isEmpty() ? null : vouched(context, source.name).get();
     return asOne(losses).filter(problem -> !gapOf(problem).cause().equals(vouched));
+  }
+
+  /** What its next look may open a gap for, unless the settings have one already. */
+  Optional<Problem> unreported(ConnectCheck connect) throws InterruptedException {
+    try {
+      return context.gaps().of(source.name, Doubt.LOSSY_SETTINGS).isEmpty()
+          ? unvouched(connect.losses(new Secrets(), source.topics))
+              .map(loss ->
+                  new Problem(
+                      loss.what(),
+                      "%s, and take a snapshot. If that is deliberate, run `freshet sources resume %s`"
+                          .formatted(loss.fix(), source.name)))
+          : Optional.empty();
+    } catch (IOException | InvalidInputException _) {
+      return Optional.of(
+          new Problem(
+              "Kafka Connect shows no running connector, so its settings may yet be found to lose changes",
+              "start it, or give the source `on_gap: serve`"));
+    }
   }
 
   static Optional<Problem> asOne(List<Problem> losses) {
@@ -102,6 +143,23 @@ record ConnectWatch(KafkaSource source, Context context) {
       context.gaps().end(Proof.OPERATORS_WORD, gap.group(), List.of(gap));
     }
     return !open.isEmpty();
+  }
+
+  /** The same for settings that have no gap until the upgrade is finished. */
+  boolean vouchAhead() throws InterruptedException {
+    ConnectCheck connect = source.connectCheck;
+    try {
+      Optional<Problem> loss =
+          connect == null || !source.isDebezium || context.isSince06()
+              ? Optional.empty()
+              : unvouched(connect.losses(new Secrets(), source.topics));
+      if (loss.isPresent()) {
+        vouched(context, source.name).update(_ -> gapOf(loss.get()).cause());
+      }
+      return loss.isPresent();
+    } catch (IOException | InvalidInputException _) {
+      return false;
+    }
   }
 
   /** The cause of the gap whose settings are deliberate. */

@@ -19,9 +19,13 @@ public final class Doubts {
             .filter(letter -> !Gaps.isNotice(letter))
             .toList();
     if (!gaps.isEmpty()) {
-      return "see the dead letter " + gaps.getFirst().position() + ": " + gaps.getFirst().reason();
+      return describe(gaps.getFirst().position(), gaps.getFirst().reason());
     }
     return isApproved(context, source) ? "withdrawing the values that are gone" : null;
+  }
+
+  static String describe(String position, String reason) {
+    return "see the dead letter " + position + ": " + reason;
   }
 
   /** The questions that an operator has said yes to. Only they say what is to be withdrawn. */

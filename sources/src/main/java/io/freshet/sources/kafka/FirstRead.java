@@ -10,7 +10,9 @@ import io.freshet.sources.support.Backoff;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.FirstReads.Word;
+import io.freshet.sources.support.ReadScope;
 import java.time.Duration;
+import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
 
 /**
@@ -32,7 +34,7 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
   /** Only its checkpoint shows that, and the reader soon replaces it. */
   private void noteEarlierReleasesRead() throws InterruptedException {
     if (canHide() && checkpoints().isOfEarlierRelease()) {
-      reads().note(source.name, group);
+      reads().noteBelieved(source.name, group);
     }
   }
 
@@ -42,13 +44,11 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
       return;
     }
     noteEarlierReleasesRead();
-    if (reads().hasEnded(source.name, group)) {
-      if (reads().lastScope(source.name, group) == null) {
-        reads().note(source.name, group);
-      }
+    if (reads().isOnlyBelieved(source.name, group)) {
+      lookNowAndThen(sweeper);
+    } else if (reads().hasEnded(source.name, group)) {
       return;
-    }
-    if (reads().wasProven(source.name, group)) {
+    } else if (reads().wasProven(source.name, group)) {
       // A source that a rollback brings back has only to catch up.
       sweeper.awaitOtherPartitions();
     } else if (canHide() || !reads().gapsOf(source.name, group).isEmpty()) {
@@ -77,28 +77,39 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
           var _ = LookupReload.run(context, group, activity);
           return;
         }
-        explain(
-            "%s. %s. If you know that no row is missing, run `freshet sources resume %s`"
-                .formatted(lack.what(), lack.remedy(), source.name));
+        explain(withRemedies(lack));
       }
     }
     sweeper.awaitOtherPartitions();
   }
 
-  /** A proof that is at hand spares the question if the group comes to hide items. */
+  /**
+   * A proof that is at hand spares a question: when the group comes to hide, or at an upgrade's
+   * finish.
+   */
   private void lookNowAndThen(Sweeper sweeper) throws InterruptedException {
-    for (Backoff backoff = new Backoff(Duration.ofSeconds(5), Duration.ofHours(1));
-        ;
+    Duration longest = canHide() ? Duration.ofSeconds(10) : Duration.ofHours(1);
+    ReadScope before = reads().lastScope(source.name, group);
+    for (Backoff backoff = new Backoff(Duration.ofSeconds(5), longest);
+        Objects.equals(before, reads().lastScope(source.name, group));
         backoff.sleep()) {
       sweeper.awaitOtherPartitions();
       try (ReadProof proof = new ReadProof(this, sweeper)) {
-        if (proof.look() == null) {
+        ReadProof.Lack lack = proof.look();
+        if (lack == null) {
           return;
+        }
+        if (canHide()) {
+          reads().lackOfBelieved(source.name).update(_ -> withRemedies(lack));
         }
       } catch (KafkaException | UnavailableException e) {
         // Nothing waits for it, and the reader reports its own troubles.
       }
     }
+  }
+
+  private String withRemedies(ReadProof.Lack lack) {
+    return "%s. %s. %s".formatted(lack.what(), lack.remedy(), FirstReadGaps.vouching(source.name));
   }
 
   private void explain(String why) throws InterruptedException {

@@ -108,6 +108,9 @@ final class Gaps {
   }
 
   private void report(Gap gap, String reason) throws InterruptedException {
+    if (!reason.contains(Letter.NOTICE)) {
+      openQuestion(Doubts.describe(gap.position(), reason));
+    }
     Sink sink = new Sink(context, Origin.live(activity.name()), activity);
     sink.reject(gap, new Rejection(null, group, null, reason));
     sink.flush();
@@ -136,10 +139,40 @@ final class Gaps {
                     gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.kind().namesItsSource())) {
           letters.remove(notices);
         } else {
-          note(first, before);
+          boolean isAsking = followQuestions(letters);
+          if (!isAsking || !first.isEmpty()) {
+            note(first, before);
+          }
         }
       }
       Thread.sleep(WATCH_GAP);
+    }
+  }
+
+  /**
+   * The store has a gap while a letter asks, so that the source's removal answers nothing. It says
+   * whether one does.
+   */
+  private boolean followQuestions(DeadLetters letters) throws InterruptedException {
+    var seen = context.gaps().of(activity.name(), Doubt.QUESTION);
+    String question = Doubts.first(context, activity.name(), letters);
+    if (question != null && seen.isEmpty()) {
+      openQuestion(question);
+    }
+    for (var gap : seen) {
+      if (question == null) {
+        context.gaps().end(Proof.OPERATORS_WORD, gap.group(), seen);
+      } else {
+        context.gaps().explain(gap, question);
+      }
+    }
+    return question != null;
+  }
+
+  /** Release 0.5.0 would not end it with the answer. */
+  private void openQuestion(String question) throws InterruptedException {
+    if (context.isSince06()) {
+      context.gaps().open(Doubt.QUESTION, activity.name(), group, "", question);
     }
   }
 
@@ -156,6 +189,6 @@ final class Gaps {
 
   private static Activity.State paused(String position, String reason) {
     return new Activity.State(
-        "paused", "new events are read, but see the dead letter " + position + ": " + reason);
+        "paused", "new events are read, but " + Doubts.describe(position, reason));
   }
 }

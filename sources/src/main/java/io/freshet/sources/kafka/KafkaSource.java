@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -15,6 +16,7 @@ import io.freshet.sources.children.ChildCopier;
 import io.freshet.sources.children.StrayCopies;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;
+import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
@@ -510,10 +512,13 @@ public final class KafkaSource implements Source {
   }
 
   @Override
-  public List<Problem> obstaclesToNewDefaults(Context context) {
+  public List<Problem> obstaclesToNewDefaults(Context context) throws InterruptedException {
     List<Problem> obstacles = new ArrayList<>(closingStarts(new Secrets()));
     if (lacksLives) {
       obstacles.add(LACK_OF_LIVES);
+    }
+    if (closesForAGap && isDebezium && connectCheck != null) {
+      new ConnectWatch(this, context).unreported(connectCheck).ifPresent(obstacles::add);
     }
     return obstacles;
   }
@@ -610,7 +615,9 @@ public final class KafkaSource implements Source {
     for (Letter letter : letters) {
       KafkaEvent event = KafkaEvent.of(letter, streams, group.lookup() != null);
       readings.add(
-          event == null ? letter.unread() : reader.read(framing.translated(event, 0, secrets)));
+          event == null
+              ? ImportedRow.reread(context.configuration(), letter)
+              : reader.read(framing.translated(event, 0, secrets)));
     }
     ChildKeys childKeys = ChildKeys.of(this, context, secrets);
     Iterator<Reading> found = (childKeys == null ? readings : childKeys.found(readings)).iterator();
@@ -656,6 +663,15 @@ public final class KafkaSource implements Source {
       return;
     }
     if (!isUnproven && !isAsking && ReuseOfIds.keepLifelessValues(context, this)) {
+      return;
+    }
+    if (!isUnproven && !isAsking && new ConnectWatch(this, context).vouchAhead()) {
+      return;
+    }
+    if (!isAsking
+        && FirstReadGaps.canHide(context.configuration(), filled)
+        && reads.isOnlyBelieved(name, filled)) {
+      reads.note(name, filled);
       return;
     }
     if (isUnproven) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import io.freshet.model.Gap;
 import io.freshet.sources.support.Activity;
-import io.freshet.sources.support.FirstReads.Word;
 import io.freshet.sources.support.ReadScope;
 import java.io.IOException;
 import java.util.HashMap;
@@ -45,7 +44,6 @@ final class ReadProof implements AutoCloseable {
   private final Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
   private final Map<String, TopicHead> heads = new HashMap<>();
   private Map<String, Snapshot.Taken> eventsAtFirst = Map.of();
-  private boolean sawCapture;
 
   ReadProof(FirstRead read, Sweeper sweeper) {
     this.read = read;
@@ -63,7 +61,12 @@ final class ReadProof implements AutoCloseable {
   /** Null once staging has every row. */
   @Nullable Lack look() throws InterruptedException {
     if (source.isDebezium) {
-      noteCapture();
+      ConnectCheck connect = source.connectCheck;
+      if (connect != null) {
+        for (String topic : source.topics) {
+          copiedBy(connect).note(topic);
+        }
+      }
       // The reader notes where snapshots begin and end.
       sweeper.awaitOtherPartitions();
     }
@@ -74,31 +77,6 @@ final class ReadProof implements AutoCloseable {
     // Events may be dropped before they are read, and those that are read may show a new snapshot.
     sweeper.awaitOtherPartitions();
     return lookAtEachTopic();
-  }
-
-  /** Connect keeps no history of settings, and Debezium copies no table that is added later. */
-  private void noteCapture() throws InterruptedException {
-    ConnectCheck connect = source.connectCheck;
-    if (connect == null || wasCaptured()) {
-      return;
-    }
-    try {
-      for (String topic : source.topics) {
-        if (!connect.writersOf(activity.secrets(), topic).stream()
-                .allMatch(writer -> writer.copies(topic))
-            || connect.hasStreamed(activity.secrets(), topic)) {
-          return;
-        }
-      }
-      sawCapture = true;
-      read.reads().say(Word.WAS_CAPTURED, read.reads().gapsOf(source.name, read.group()));
-    } catch (IOException e) {
-      // The look that needs Connect says so.
-    }
-  }
-
-  private boolean wasCaptured() throws InterruptedException {
-    return sawCapture || read.reads().wasSaid(Word.WAS_CAPTURED, source.name, read.group());
   }
 
   private @Nullable Lack lookAtEachTopic() throws InterruptedException {
@@ -130,7 +108,8 @@ final class ReadProof implements AutoCloseable {
   private @Nullable Lack lackOfTable(String topic) throws InterruptedException, IOException {
     List<SnapshotLog.Table> tables = sweeper.snapshots.tablesOf(topic);
     long since = newFieldSince(topic);
-    if ((since != 0 || hasDroppedEvents(topic)) && !haveWholeSnapshots(tables, since)) {
+    if ((since != 0 || (!wereReadFromTheStart(tables) && hasDroppedEvents(topic)))
+        && !haveWholeSnapshots(tables, since)) {
       return Lack.forGood(
           since != 0
               ? "the rows of " + topic + " were read without a field that now hides"
@@ -183,11 +162,11 @@ final class ReadProof implements AutoCloseable {
         return Lack.forGood(
             "its connector's settings do not copy the table of " + topic, START_OVER);
       }
-    }
-    if (!wasCaptured() && connect.hasStreamed(activity.secrets(), topic)) {
-      return Lack.forGood(
-          noSnapshot(topic) + ". Its table was empty then, or was added to the connector later",
-          START_OVER);
+      if (!copiedBy(connect).include(topic, writer)) {
+        return Lack.forGood(
+            noSnapshot(topic) + ". Its table was empty then, or was added to the connector later",
+            START_OVER);
+      }
     }
     if (eventsAtFirst.isEmpty()) {
       eventsAtFirst = tails.newestTimes();
@@ -201,6 +180,17 @@ final class ReadProof implements AutoCloseable {
             noSnapshot(topic),
             "Wait for Kafka Connect to commit the snapshot's end, which needs a"
                 + " heartbeat.interval.ms if all the connector's tables are empty");
+  }
+
+  private CopiedTables copiedBy(ConnectCheck connect) {
+    return new CopiedTables(read.context(), connect, activity.secrets());
+  }
+
+  /** What the broker drops unread after that is a gap of its own. */
+  private static boolean wereReadFromTheStart(List<SnapshotLog.Table> tables) {
+    return tables.stream()
+        .map(SnapshotLog.Table::lastSnapshot)
+        .anyMatch(last -> last != null && last.oldest() == 0);
   }
 
   private boolean hasEnded(String topic, List<SnapshotLog.Table> tables)
@@ -288,7 +278,7 @@ final class ReadProof implements AutoCloseable {
   }
 
   private static String noSnapshot(String where) {
-    return where + " has no row of an initial snapshot";
+    return "Freshet has noted no row of an initial snapshot in " + where;
   }
 
   @Override

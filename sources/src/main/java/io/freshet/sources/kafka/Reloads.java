@@ -9,6 +9,7 @@ import io.freshet.model.Proof;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
+import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,9 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   private static final String COMPACTION_GAP = "compacted:";
 
   private static final String COMPACTED = "deletes may have been compacted away unread";
+  private static final String UNTRACED =
+      COMPACTED
+          + ". Freshet cannot find them, as some values' events have expired, or came from elsewhere";
   private static final String LOOKUP = "lookup:";
 
   /** A compacted topic is known to be whole, so it may lose so many without a question. */
@@ -57,7 +62,10 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   }
 
   void openCompactionGap(TopicPartition partition, long offset) throws InterruptedException {
-    String position = KafkaEvent.position(partition.topic(), partition.partition(), offset);
+    openCompactionGap(KafkaEvent.position(partition.topic(), partition.partition(), offset));
+  }
+
+  private void openCompactionGap(String position) throws InterruptedException {
     context
         .gaps()
         .open(Doubt.LOSS, source.name, source.group.id(), COMPACTION_GAP + position, COMPACTED);
@@ -70,7 +78,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   /** Each reads its rows again, since a yes may come long after its question. */
   void settleApproved(SnapshotLog log) throws InterruptedException {
     if (questions.isOpen(source.group.name())) {
-      fromCompactedTopics(true);
+      fromCompactedTopics(true, false);
     }
     for (Snapshot snapshot : log.judged()) {
       if (questions.isOpen(snapshot.name())) {
@@ -83,37 +91,39 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     questions.closeThoseOnReloads();
   }
 
-  void fromCompactedTopics(boolean approved) throws InterruptedException {
-    if (!isWholeInTopics()) {
-      if (openGaps(COMPACTION_GAP).isEmpty() && hasEveryValuesEvent()) {
-        return;
-      }
-      questions
-          .gaps()
-          .report(
-              "compacted-" + source.group.name(),
-              COMPACTED
-                  + ". Freshet cannot find them, as the topics may not hold every item: each needs cleanup.policy=compact"
-                  + " alone and the right to describe it, and no other source may write the group. Run"
-                  + " import --complete, and discard this letter");
-      return;
-    }
+  /**
+   * @param isPrecaution whether only a wrong clock could have let a tombstone go unread
+   */
+  void fromCompactedTopics(boolean approved, boolean isPrecaution) throws InterruptedException {
     List<Gap> mended = openGaps(COMPACTION_GAP);
     try (TopicReload topics = new TopicReload(source, context, activity)) {
-      end(
-          mended,
+      AtomicBoolean hasUntraced = new AtomicBoolean();
+      Result result =
           settle(
-              topics.ofAllEvents(),
+              isWholeInTopics()
+                  ? topics.ofAllEvents()
+                  : topics.ofStoredValues(() -> hasUntraced.set(true)),
               approved ? Trust.APPROVED : Trust.UNLESS_MANY_AND_MOST_ARE_GONE,
               source.group.name(),
-              "the topics"));
-    }
-  }
-
-  /** Compaction takes a key's events before its tombstone, so no delete is missing then. */
-  private boolean hasEveryValuesEvent() throws InterruptedException {
-    try (TopicReload topics = new TopicReload(source, context, activity)) {
-      return sweep(topics.ofStoredValues()).run(Sweep.Scope.NOTHING).missing() == 0;
+              "the topics");
+      boolean mayLackDeletes =
+          result == Result.NOTHING_DONE || (hasUntraced.get() && !isPrecaution);
+      boolean hasGap = !mended.isEmpty() || (mayLackDeletes && context.isSince06());
+      if (hasGap && mended.isEmpty()) {
+        openCompactionGap(source.group.name());
+      }
+      if (hasUntraced.get()) {
+        questions
+            .gaps()
+            .report(
+                "compacted-" + source.group.name() + (hasGap ? ":gap" : ""),
+                UNTRACED
+                    + (hasGap
+                        ? Letter.NOTICE
+                        : ". Run import --complete, and discard this letter"));
+      } else {
+        end(mended, result);
+      }
     }
   }
 

@@ -93,14 +93,40 @@ final class TopicReload implements AutoCloseable {
     return reload;
   }
 
-  /** The same for topics that may have dropped keys, and so show no letter to be outdated. */
-  Evidence ofStoredValues() throws InterruptedException {
+  /**
+   * The same for topics that may have dropped keys, and so show no letter to be outdated.
+   * Compaction takes an event only for a later one. So a row is gone if no event shows it, though
+   * its partition still reaches back to that of its value.
+   *
+   * @param untraced hears of each other value that no event shows, which is kept
+   */
+  Evidence ofStoredValues(Runnable untraced) throws InterruptedException {
     mark(
         scan.oldest(topics.partitions()),
         letters.keys(_ -> false),
         deletedElsewhere().negate(),
         _ -> true);
-    return reload;
+    Map<TopicPartition, Long> oldest = scan.oldest(topics.partitions());
+    Map<Long, TopicPartition> streams = topics.streams(_ -> true);
+    // The broker may have lost a value's event with the end of its partition.
+    boolean mayHaveLost =
+        context.gaps().ofSource(source.name).stream()
+            .anyMatch(gap -> gap.cause().startsWith(Gaps.AMID));
+    return (id, cell, shard) -> {
+      if (reload.judge(id, cell, shard) == Evidence.Verdict.KEPT) {
+        return Evidence.Verdict.KEPT;
+      }
+      Change.Place value = cell.marks().valueAt();
+      TopicPartition partition = value == null ? null : streams.get(value.stream());
+      if (!mayHaveLost
+          && value != null
+          && partition != null
+          && value.offset() >= requireNonNull(oldest.get(partition))) {
+        return Evidence.Verdict.GONE;
+      }
+      untraced.run();
+      return Evidence.Verdict.KEPT;
+    };
   }
 
   /** When a topic grows, a key's old partition keeps its last row there for ever. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Fence;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
@@ -76,7 +78,7 @@ public record ImportSweep(
                   context,
                   activity,
                   group,
-                  evidence(context, judged),
+                  evidence(context, cursor.shard(), judged),
                   takedowns -> {
                     standing.addAndGet(takedowns.size());
                     return List.of();
@@ -93,8 +95,11 @@ public record ImportSweep(
       }
       List<Gap> open =
           context.gaps().ofGroup(group.id()).stream()
-              .filter(gap -> gap.isInForce(context.configuration()))
+              .filter(gap -> gap.isInForce(context.configuration()) && gap.kind() != Doubt.QUESTION)
               .toList();
+      if (precedesExport) {
+        proveBelievedReads(context);
+      }
       int ended = isDated ? endGaps(context, open) : 0;
       return new Page(swept, standing.get(), ended, open.size() - ended, Sweep.Tally.NONE);
     } catch (InterruptedException e) {
@@ -103,16 +108,42 @@ public record ImportSweep(
     }
   }
 
-  private Evidence evidence(Context context, ListMultimap<Evidence.Verdict, ItemId> judged) {
+  private Evidence evidence(
+      Context context, int ofShard, ListMultimap<Evidence.Verdict, ItemId> judged) {
     Reload reload = new Reload(context, group.id(), fence, Cell::bulk);
-    return (id, cell, shard) -> {
-      Evidence.Verdict verdict =
-          version != null && requireNonNull(cell.latest()).isAfter(version)
-              ? Evidence.Verdict.KEPT
-              : reload.judge(id, cell, shard);
-      judged.put(verdict, id);
-      return verdict;
+    return new Evidence() {
+      @Override
+      public Change stating(Change.Withdraw gone, Cell cell) {
+        long datedAt = context.staging().sequenceOf(fence, ofShard) + 1;
+        return !context.isSince06()
+            ? gone
+            : new Change.Withdraw(
+                gone.id(),
+                gone.group(),
+                gone.examined(),
+                absentAt(cell),
+                precedesExport ? datedAt : 0);
+      }
+
+      @Override
+      public Verdict judge(ItemId id, Cell cell, int shard) {
+        Evidence.Verdict verdict =
+            version != null && requireNonNull(cell.latest()).isAfter(version)
+                ? Evidence.Verdict.KEPT
+                : reload.judge(id, cell, shard);
+        judged.put(verdict, id);
+        return verdict;
+      }
     };
+  }
+
+  /** Keeps every older export out. A mended one of this version still brings the row back. */
+  private @Nullable Version absentAt(Cell cell) {
+    Version below =
+        version == null || version.lastPart() <= 0
+            ? null
+            : version.withPart(version.size() - 1, version.lastPart() - 1);
+    return below != null && cell.owed() == null && below.isAfter(cell.latest()) ? below : null;
   }
 
   /** Rows under misspelt ids are of no item, so they make up for none that is missing. */
@@ -138,6 +169,15 @@ public record ImportSweep(
             .filter(row -> row.cell(context.configuration().owner()).hasRow())
             .count();
     return items * ids.size() / sample.size();
+  }
+
+  private void proveBelievedReads(Context context) throws InterruptedException {
+    FirstReads reads = new FirstReads(context);
+    for (String source : context.configuration().sourcesOf(group)) {
+      if (reads.isOnlyBelieved(source, group)) {
+        reads.note(source, group);
+      }
+    }
   }
 
   private int endGaps(Context context, List<Gap> open) throws InterruptedException {

@@ -51,9 +51,11 @@ public record Reload(Context context, int group, Fence fence, Predicate<Cell> is
   @Override
   public Verdict judge(ItemId id, Cell cell, int shard) {
     // A split dates every cell that it moves, and an item's delete or creation its other groups'.
+    // A mark may be of an export from before this fence.
     boolean changesAlone =
         (group == context.configuration().owner() || context.isLinked(group))
-            && fence.sequences().containsKey(shard);
+            && fence.sequences().containsKey(shard)
+            && cell.marks().seenAt() == 0;
     long attestedAt = changesAlone ? cell.changedAt() : cell.attestedAt();
     if (attestedAt > context.staging().sequenceOf(fence, shard)) {
       return Verdict.KEPT;

@@ -19,6 +19,8 @@ import java.util.SortedMap;
 /**
  * A {@link LookupReload} asks only about the items that staging has. A lost event may be about one
  * that comes later, so this follows staging, and asks about each that has no value of the group.
+ * That covers the writes that {@link UnaskedItems} has not seen, as those before an upgrade is
+ * finished.
  */
 public final class LaterItems {
   private static final Duration IDLE = Duration.ofSeconds(1);

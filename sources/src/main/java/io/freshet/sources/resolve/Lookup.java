@@ -19,7 +19,9 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;
 import io.freshet.staging.Origin;
+import io.freshet.staging.rules.Holds;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,9 @@ public final class Lookup implements Payer, Running {
 
   /** How long a debt waits for its turn. After that it tries even a replica that is behind. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration PATIENCE_OF_A_WRITE = Duration.ofMillis(500);
+  private static final Version UNASKED = Holds.stamped(Version.of(0), UnaskedItems.STAMP);
 
   /** An item that is owed anew within so long goes behind those that change less often. */
   private static final Duration HOT_GAP = Duration.ofSeconds(2);
@@ -310,6 +315,10 @@ public final class Lookup implements Payer, Running {
   private CompletableFuture<Change> fenced(Question question, Reply given) {
     ItemId id = question.id();
     Found found = given.found();
+    if (question.announced().version().equals(UNASKED)) {
+      return stageAnyValue(id, found)
+          .thenApply(_ -> new Change.Release(id, group, UnaskedItems.STAMP));
+    }
     boolean isCaughtUp = given.isPrimarys() || question.age().compareTo(longestLag) >= 0;
     ReplyFence fence =
         new ReplyFence(group, context.configuration().owner(), question.announced(), isCaughtUp);
@@ -349,6 +358,42 @@ public final class Lookup implements Payer, Running {
     return context
         .read(id, group)
         .thenApply(row -> new Change.Withdraw(id, group, row.cell(group).version(), absentAt));
+  }
+
+  /**
+   * Says soon whether the lookup has answered for one of the {@link UnaskedItems}, and any value is
+   * staged.
+   */
+  CompletableFuture<Boolean> askAboutNew(ItemId id, boolean isBulk) {
+    Duration patience = isBulk ? PATIENCE : PATIENCE_OF_A_WRITE;
+    return replica
+        .ask(id, isBulk ? Endpoint.Priority.BULK : Endpoint.Priority.FIRST_TRY, patience)
+        .thenCompose(found -> stageAnyValue(id, found))
+        .handle((_, failure) -> failure == null)
+        .completeOnTimeout(false, patience.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Nothing was announced, so no reply is too old. */
+  private CompletableFuture<Void> stageAnyValue(ItemId id, Found found) {
+    Fields fields = found.fields();
+    LifeVersion reply = found.at(spec);
+    if (fields == null) {
+      return CompletableFuture.allOf();
+    }
+    if (reply == null) {
+      throw new UnavailableException("the source's reply names no version");
+    }
+    Change value = new Change.Fetched(id, group, reply.version(), fields, reply.version());
+    return context
+        .writer()
+        .write(
+            context.configuration(), Origin.live(activity.name()), List.of(value.in(reply.life())))
+        .thenAccept(results -> {
+          if (results.getFirst().outcome().isFailure()) {
+            throw new UnavailableException(
+                "staging did not take the lookup's value: " + results.getFirst().reason());
+          }
+        });
   }
 
   private CompletableFuture<Change> removal(ItemId id, Version version) {

@@ -63,7 +63,12 @@ record RefusedRows(DeadLetters letters, int owner) {
   private void dropBefore(ItemId id, Event delete) throws InterruptedException {
     List<Letter> older;
     do {
-      older = lettersOf(id).stream().filter(each -> delete.follows(each.eventPosition())).toList();
+      older =
+          lettersOf(id).stream()
+              .filter(each ->
+                  each.eventPosition().startsWith(ImportedRow.POSITION)
+                      || delete.follows(each.eventPosition()))
+              .toList();
       letters.remove(older);
     } while (!older.isEmpty());
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FirstReads(Context context) {
   /**
-   * @param scopes by source. Release 0.5.0 and backups have none
+   * @param scopes by source. Earlier releases noted none
    */
   private record Readers(List<String> sources, @Nullable Map<String, ReadScope> scopes) {
     static final Readers NONE = new Readers(List.of(), null);
@@ -31,7 +31,7 @@ public record FirstReads(Context context) {
 
     Readers with(String source, @Nullable ReadScope scope) {
       Map<String, ReadScope> next = new TreeMap<>(scopes == null ? Map.of() : scopes);
-      next.compute(source, (_, _) -> scope);
+      next.compute(source, (_, known) -> scope != null ? scope : known);
       return new Readers(
           Stream.concat(sources.stream(), Stream.of(source)).distinct().toList(), next);
     }
@@ -41,8 +41,7 @@ public record FirstReads(Context context) {
   public enum Word {
     /** The topics lack no row that staging does not have. */
     IS_WHOLE("whole"),
-    /** Debezium was seen to capture the tables before it had streamed a change. */
-    WAS_CAPTURED("captured"),
+
     /** New items need not wait for it. */
     GO_ON("go-on");
 
@@ -72,10 +71,30 @@ public record FirstReads(Context context) {
       throws InterruptedException {
     Readers readers = readers(group.id());
     ReadScope read = readers.scopeOf(source);
+    if (read != null) {
+      return read.covers(needed);
+    }
     // Release 0.5.0 noted an unproven read too, and left its gap open.
-    return read != null
-        ? read.covers(needed)
-        : readers.sources().contains(source) && gapsOf(source, group).isEmpty();
+    return readers.sources().contains(source)
+        && gapsOf(source, group).isEmpty()
+        && !(context.isSince06() && isOfTopics(group));
+  }
+
+  /**
+   * Whether only an earlier release says that the topics were read. Those asked for no proof, so
+   * their word holds only until the upgrade is finished.
+   */
+  public boolean isOnlyBelieved(String source, GroupSpec group) throws InterruptedException {
+    return isOfTopics(group) && lastScope(source, group) == null && hasEnded(source, group);
+  }
+
+  /** What the connector has found such a read to lack, with the remedy. */
+  public Stored<String> lackOfBelieved(String source) {
+    return new Stored<>(context.metadata(), "sources/first-read/lack/" + source, String.class);
+  }
+
+  private boolean isOfTopics(GroupSpec group) {
+    return "kafka".equals(context.configuration().connectorOf(group));
   }
 
   /** What new items wait for, as a status says it; null if nothing. */
@@ -143,14 +162,15 @@ public record FirstReads(Context context) {
   /** Notes that all of what the source reads now has been read. */
   public void note(String source, GroupSpec group) throws InterruptedException {
     store(source, group, ReadScope.of(context.configuration(), source, group));
+    lackOfBelieved(source).delete();
   }
 
-  /** Notes a read that had ended in the cluster that a backup was taken of. */
-  public void noteRestored(String source, GroupSpec group) throws InterruptedException {
+  /** Notes a read of release 0.4.0 or earlier, which kept no such note. */
+  public void noteBelieved(String source, GroupSpec group) throws InterruptedException {
     store(source, group, null);
   }
 
-  private void store(String source, GroupSpec group, @Nullable ReadScope scope)
+  public void store(String source, GroupSpec group, @Nullable ReadScope scope)
       throws InterruptedException {
     stored(group.id()).update(now -> (now == null ? Readers.NONE : now).with(source, scope));
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * a ban outlasts its parent's row.
  */
 record Absences(Step step, Cell cell) {
-  Decision markSeen() {
+  Decision markSeen(Change.Seen seen) {
     Version latest = cell.latest();
     if (latest == null) {
       return Decision.unchanged(Outcome.SUPERSEDED, null);
@@ -35,7 +35,12 @@ record Absences(Step step, Cell cell) {
     return step.set(
         Outcome.DUPLICATE,
         requireNonNullElse(step.row().deletedAt(), latest),
-        touched.withMarks(cell.marks().withSeenAt(step.sequence())));
+        touched.withMarks(
+            cell.marks().withSeenAt(Math.max(cell.marks().seenAt(), sequenceOf(seen.datedAt())))));
+  }
+
+  private long sequenceOf(long datedAt) {
+    return datedAt == 0 ? step.sequence() : Math.min(datedAt, step.sequence());
   }
 
   Decision withdraw(Change.Withdraw withdraw) {
@@ -58,7 +63,8 @@ record Absences(Step step, Cell cell) {
     if (cell.isWithdrawn() && answer.equals(bar) && !keepsTooMuch()) {
       return Decision.unchanged(Outcome.DUPLICATE, bar);
     }
-    Marks marks = cell.marks().withFetched(false).withdrawn(step.sequence(), absentAt);
+    Marks marks =
+        cell.marks().withFetched(false).withdrawn(sequenceOf(withdraw.datedAt()), absentAt);
     if (isOwner()) {
       Version shown = owed == null && cell.owed() != null ? cell.owed() : null;
       Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
@@ -76,7 +82,7 @@ record Absences(Step step, Cell cell) {
     if (last == null || !cell.hasRow() || !Objects.equals(withdraw.examined(), cell.version())) {
       return Decision.unchanged(Outcome.SUPERSEDED, cell.version());
     }
-    return emptiedAfter(last, step.sequence());
+    return emptiedAfter(last, sequenceOf(withdraw.datedAt()));
   }
 
   private Decision emptiedAfter(Version last, long withdrawnAt) {

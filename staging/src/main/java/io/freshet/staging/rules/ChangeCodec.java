@@ -56,6 +56,8 @@ public final class ChangeCodec {
   private static final int OF_LIFE = 25;
   private static final int CHILDREN = 30;
   private static final int FORMER_ITEMS = 31;
+  private static final int DATED_WITHDRAW = 32;
+  private static final int DATED_SEEN = 33;
 
   private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
   private static final List<Child.State> STATES = List.of(Child.State.values());
@@ -80,8 +82,12 @@ public final class ChangeCodec {
           writeOptional(
               writeValue(out.varint(CORRECT), correct).varint(correct.fence()), correct.replaces());
       case Change.Withdraw withdraw -> {
-        writeOptional(out.varint(WITHDRAW), withdraw.examined());
+        writeOptional(
+            out.varint(withdraw.datedAt() == 0 ? WITHDRAW : DATED_WITHDRAW), withdraw.examined());
         writeOptional(out, withdraw.absentAt());
+        if (withdraw.datedAt() != 0) {
+          out.varint(withdraw.datedAt());
+        }
       }
       case Change.Withhold withhold -> {
         withhold.version().writeTo(out.varint(WITHHOLD));
@@ -131,6 +137,8 @@ public final class ChangeCodec {
               out.varint(RESTORE_CELL).sized(Row.EMPTY.with(saved.cell()).bytes()),
               saved.deletedAt());
       case Change.Rederive _ -> out.varint(REDERIVE);
+      case Change.Seen seen when seen.datedAt() != 0 ->
+          out.varint(DATED_SEEN).varint(seen.datedAt());
       case Change.Seen _ -> out.varint(SEEN);
       case Change.FormerItems former -> {
         former.examined().writeTo(out.varint(FORMER_ITEMS));
@@ -239,6 +247,9 @@ public final class ChangeCodec {
               EXTENTS.get(in.varint32()),
               optionalVersion(in));
       case SEEN -> new Change.Seen(id, group);
+      case DATED_SEEN -> new Change.Seen(id, group, in.varint());
+      case DATED_WITHDRAW ->
+          new Change.Withdraw(id, group, optionalVersion(in), optionalVersion(in), in.varint());
       default -> throw new IllegalStateException("unknown kind of change " + kind);
     };
   }

@@ -152,7 +152,7 @@ record LeftDebts(Step step) {
           case Change.Amend _ -> null;
           case Change.Valued value -> value.version();
           case Change.Children list when list.extent() != Extent.SOME -> list.version();
-          case Change.Withdraw(_, _, Version examined, Version absentAt) when hold == 0 ->
+          case Change.Withdraw(_, _, Version examined, Version absentAt, _) when hold == 0 ->
               requireNonNull(cell.owed()).equals(examined) ? examined : absentAt;
           default -> null;
         };

@@ -65,7 +65,11 @@ public final class Parents {
       return null;
     }
     FieldRef link = requireNonNull(linked.link());
-    Object value = row.cell(link.group()).valueOrEmpty(largeValues).get(link.field());
+    return namedBy(row.cell(link.group()).valueOrEmpty(largeValues).get(link.field()), linked);
+  }
+
+  /** The same for the value of the link's field. */
+  public static @Nullable ItemId namedBy(@Nullable Object value, GroupSpec linked) {
     Object name = value instanceof List<?> list ? list.stream().findFirst().orElse(null) : value;
     return name == null ? null : id(linked.id(), name.toString().getBytes(UTF_8));
   }
@@ -98,7 +102,12 @@ public final class Parents {
               Version replaces) ->
           new Change.Correct(parent, group, version, fields, fence, replaces);
       case Change.Withdraw withdraw ->
-          new Change.Withdraw(parent, withdraw.group(), withdraw.examined(), withdraw.absentAt());
+          new Change.Withdraw(
+              parent,
+              withdraw.group(),
+              withdraw.examined(),
+              withdraw.absentAt(),
+              withdraw.datedAt());
       case Change.Withhold withhold ->
           new Change.Withhold(parent, withhold.group(), withhold.version(), withhold.stamp());
       case Change.Replay replay ->
@@ -110,7 +119,7 @@ public final class Parents {
       case Change.Release release -> new Change.Release(parent, release.group(), release.stamp());
       case Change.FormerItems former ->
           new Change.FormerItems(parent, former.group(), former.examined(), former.items());
-      case Change.Seen seen -> new Change.Seen(parent, seen.group());
+      case Change.Seen seen -> new Change.Seen(parent, seen.group(), seen.datedAt());
       case Change.RestoreCell saved -> new Change.RestoreCell(parent, saved.cell(), null);
       default -> change;
     };

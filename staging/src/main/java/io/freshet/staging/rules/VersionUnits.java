@@ -91,7 +91,7 @@ record VersionUnits(Step step, GroupSpec group) {
           change.around(
               new Change.Correct(
                   id, group.id(), group.counted(version), fields, fence, counted(replaces)));
-      case Change.Withdraw(var id, _, Version examined, Version absentAt) ->
+      case Change.Withdraw(var id, _, Version examined, Version absentAt, long datedAt) ->
           change.around(
               new Change.Withdraw(
                   id,
@@ -99,7 +99,8 @@ record VersionUnits(Step step, GroupSpec group) {
                   Objects.equals(examined, step.row().cell(group.id()).version())
                       ? examined
                       : counted(examined),
-                  counted(absentAt)));
+                  counted(absentAt),
+                  datedAt));
       case Change.Versioned other -> change.around(other.at(group.counted(other.version())));
       default -> change;
     };

@@ -290,7 +290,7 @@ public final class WriteRules {
       case Change.AnnounceCreation creation -> source.announce(creation.version());
       case Change.DeleteLatest delete -> new Tombstones(step).deleteLatest(delete);
       case Change.Withdraw withdraw -> new Absences(step, cell).withdraw(withdraw);
-      case Change.Seen _ -> new Absences(step, cell).markSeen();
+      case Change.Seen seen -> new Absences(step, cell).markSeen(seen);
       case Change.Withhold withhold -> new Holds(step, cell).withhold(withhold);
       case Change.Replay replay -> new Holds(step, cell).replay(replay);
       case Change.Release release -> new Holds(step, cell).release(release.stamp());

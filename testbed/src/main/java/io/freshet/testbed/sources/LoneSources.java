@@ -6,6 +6,8 @@ import io.freshet.control.Metadata;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
+import io.freshet.control.Sharding;
+import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
 import io.freshet.model.config.Transition;
@@ -45,6 +47,8 @@ public final class LoneSources implements ClusterView, AutoCloseable {
   private volatile Configuration configuration;
   private volatile int shards = 1;
 
+  private volatile int level = Release.THIS.newestLevel();
+
   public LoneSources(String yaml, Path folder, Set<Defence> defences) {
     this.folder = folder;
     this.defences = defences;
@@ -72,6 +76,7 @@ public final class LoneSources implements ClusterView, AutoCloseable {
    * @param control this copy's way to the {@link #metadata}
    */
   public Sources start(Staging staging, Metadata control, int level) {
+    this.level = level;
     Sources.validate(configuration);
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     SystemRuntime runtime =
@@ -123,11 +128,18 @@ public final class LoneSources implements ClusterView, AutoCloseable {
         current.version(),
         clusterId,
         new TreeMap<>(Map.of(self, node)),
-        IntStream.range(0, shards)
-            .mapToObj(shard -> new Placement(shard, 0, List.of(self), List.of(), List.of()))
-            .toList(),
+        new Sharding(
+            IntStream.range(0, shards)
+                .mapToObj(shard -> new Placement(shard, 0, List.of(self), List.of(), List.of()))
+                .toList()),
         current,
-        connectors);
+        connectors,
+        metadata
+            .get(Metadata.GAPS)
+            .join()
+            .map(entry -> Gap.decode(entry.value()))
+            .orElse(List.of()),
+        level);
   }
 
   @Override

@@ -35,7 +35,8 @@ class CompleteImportTest {
             .nodes(1)
             .yaml(
                 Caller.YAML
-                    + "  rank: {fields: {rank: long}}\n  nightly: {fields: {stars: long}}\n")
+                    + "  rank: {fields: {rank: long}}\n  nightly: {fields: {stars: long}}\n"
+                    + "  daily: {fields: {day: long}}\n  counted: {versions: staging, fields: {n: long}}\n")
             .nodeFlags("--shards=2")
             .jvmOptions("-Xmx512m")
             .start();
@@ -77,7 +78,11 @@ class CompleteImportTest {
 
     node.write(put("after-export", "catalog", 1, "{}"));
     assertThat(load("catalog", rows, "--version-column=v", "--complete", "--yes").err())
-        .contains("may be newer", "--fence");
+        .as("a file from before the last import")
+        .contains("nothing was withdrawn", "--fence");
+    assertThat(served("gone")).hasSize(1);
+    assertThat(load("catalog", rows + "a,1,x\n", "--version-column=v", "--complete", "--yes").err())
+        .contains("a request or a connector", "may be newer", "--fence");
     assertThat(served("after-export")).hasSize(1);
 
     String misspelt = rows.replace(",1,", ".0,1,") + "d.0,1,x\ne.0,1,x\nf.0,1,x\n";
@@ -125,6 +130,25 @@ class CompleteImportTest {
     assertThat(load("engagement", "id,views\ne1,1\n", asOf, "--complete").exitCode()).isZero();
     assertThat(Stream.of("e1", "e2", "e3").map(id -> fields(id, "engagement").size()))
         .containsExactly(1, 0, 1);
+  }
+
+  @Test
+  void overlappingImportsCountInTheOrderOfTheirExports() throws IOException {
+    load("counted", "id,n\na,0\nback,0\ngone,0\n", fence("--as-of"));
+    String first = fence("--as-of");
+    load("daily", "id,day\na,1\nback,1\ngone,1\n", "--version=1");
+    String second = fence("--as-of");
+    load("counted", "id,n\na,1\ngone,1\n", first, "--complete");
+    load("counted", "id,n\na,2\nback,2\n", second, "--complete");
+    load("daily", "id,day\na,3\nback,3\n", "--version=3", "--complete");
+    load("daily", "id,day\ngone,2\n", "--version=2");
+
+    assertThat(
+            List.of(fields("back", "counted"), fields("gone", "counted"), fields("gone", "daily")))
+        .map(JsonNode::size)
+        .containsExactly(1, 0, 0);
+    load("daily", "id,day\ngone,3\n", "--version=3");
+    assertThat(fields("gone", "daily")).isNotEmpty();
   }
 
   @Test

@@ -73,6 +73,7 @@ class StaleRepliesTest {
         eventually(
             () -> assertThat(node.get("/v1/status").body()).contains("dropped the first events"));
         assertThat(search(node, "{}").status()).isEqualTo(503);
+        assertThat(node.command("backup", dir.resolve("unread")).exitCode()).isZero();
         String fence = freshFence(node);
         assertThat(importAll(node, export("other,1,ok"), fence)).contains("gap has ended");
         eventually(() -> assertNames(node));
@@ -111,7 +112,16 @@ class StaleRepliesTest {
         Caller node = new Caller(fresh.url(0));
         Caller.Run restore = node.command("restore", backup, "--open-early");
         assertThat(restore.exitCode()).as(restore.err()).isZero();
+        assertThat(restore.err()).doesNotContain("Once this is loaded");
         assertClosed(node);
+      }
+      try (LocalCluster fresh = start("newer", Caller.YAML)) {
+        assertThat(
+                new Caller(fresh.url(0))
+                    .command("restore", dir.resolve("unread"), "--open-early")
+                    .err())
+            .startsWith("Once this is loaded, source moderation would close searches")
+            .contains("`freshet sources resume moderation`");
       }
     }
   }
@@ -185,10 +195,84 @@ class StaleRepliesTest {
         assertThat(importAll(node, export("bad,1,ok"))).contains("gap stays open");
         assertClosed(node);
 
+        node.write(put("tied", "moderation", 1, "{'state':'ok'}"));
+        // The sweep would spare the rows of an older export that is loaded meanwhile.
+        String overlapped = freshFence(node);
+        importAll(node, export("bad,1,ok"), "--fence=" + earlyFence);
+        assertThat(importAll(node, export("bad,1,ok\ntied,1,ok"), overlapped))
+            .contains("gap stays open");
+
         String fence = freshFence(node);
-        assertThat(importAll(node, export("bad,2,taken_down"), fence)).contains("gap has ended");
+        assertThat(importAll(node, export("bad,2,taken_down\ntied,1,taken_down"), fence))
+            .contains("gap has ended");
+        assertThat(node.get("/v1/staging/tied").body()).contains("taken_down");
         assertThat(node.get("/v1/items/bad").status()).isEqualTo(404);
         eventually(() -> assertNames(node));
+      }
+    }
+  }
+
+  @Test
+  void completeImportBesideALogBringsWhatTheGapLostAndNoOldExportBeatsTheLog() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker();
+        var producer = broker.producer()) {
+      broker.createTopic("videos", 1);
+      String event =
+          "{'op':'%s','%s':{'id':'%s','state':'%s'},'source':{'lsn':%d,'ts_ms':%5$d}}"
+              .replace('\'', '"');
+      Stream.of(
+              event.formatted("c", "after", "bad", "ok", 100),
+              event.formatted("c", "after", "banned", "taken_down", 101),
+              event.formatted("c", "after", "again", "ok", 102),
+              event.formatted("d", "before", "again", "ok", 103),
+              event.formatted("c", "after", "late", "ok", 104))
+          .forEach(each ->
+              producer.send(
+                  new ProducerRecord<>(
+                      "videos", each.replaceAll(".*(\\{\"id\":[^,]*).*", "$1}"), each)));
+      String yaml =
+          """
+          owner: catalog
+          groups:
+            catalog: {fields: {state: keyword}, hide_when: {state: [taken_down]}}
+          sources:
+            videos: {type: kafka, brokers: "%s", topic: videos, group: catalog, format: debezium}
+          """
+              .formatted(broker.address());
+      try (LocalCluster cluster = start("only", yaml)) {
+        Caller node = new Caller(cluster.url(0));
+        eventually(() -> assertThat(node.get("/v1/items/late").status()).isEqualTo(200));
+        node.send("POST", "/v1/changes?bulk=old", put("banned", "catalog", 999, "{'state':'ok'}"));
+        assertThat(node.get("/v1/staging/banned").body()).contains("taken_down");
+        loseWhileDown(cluster, broker, "videos");
+        eventually(() -> assertThat(search(node, "{}").status()).isEqualTo(503));
+        String fence = freshFence(node);
+        Path rows = export("bad,2,taken_down\nbanned,2,taken_down\nagain,1,ok\nlate,1,ok");
+        producer.send(
+            new ProducerRecord<>(
+                "videos",
+                "{\"id\":\"late\"}",
+                event.formatted("u", "after", "late", "taken_down", 200)));
+        eventually(() -> assertThat(node.get("/v1/staging/late").body()).contains("taken_down"));
+
+        var run =
+            node.command(
+                "import", rows, "--group=catalog", "--version-column=v", "--complete", fence);
+
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        assertThat(run.err()).contains("Withdrew 0", "gap has ended");
+        assertThat(List.of("bad", "banned", "late"))
+            .allMatch(id -> node.get("/v1/items/" + id).status() == 404);
+        assertThat(node.get("/v1/sources/videos/dead-letters").body())
+            .contains("again", "--as-new");
+        assertThat(node.command("dead-letters", "replay", "videos", "--as-new").exitCode())
+            .isZero();
+        producer.send(
+            new ProducerRecord<>(
+                "videos", "{\"id\":\"bad\"}", event.formatted("u", "after", "bad", "ok", 201)));
+        eventually(() ->
+            assertThat(List.of("again", "bad"))
+                .allMatch(id -> node.get("/v1/items/" + id).status() == 200));
       }
     }
   }

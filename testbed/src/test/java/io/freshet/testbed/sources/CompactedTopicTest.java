@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -226,19 +227,29 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
-  void topicThatAlsoDropsOldEventsIsNotSweptAndSaysSo() throws Exception {
+  void topicThatAlsoDropsOldEventsIsSweptAsFarAsItReachesAndClosesForTheRest() throws Exception {
     set("cleanup.policy", "compact,delete");
-    start("group: catalog");
+    start("group: catalog, reuses_ids: false");
+    send(0, "expired", EMPTY);
     send(0, "gone", EMPTY);
-    awaitCommit(1);
+    awaitCommit(2);
     rig.stop();
+    try (Admin admin = broker.admin()) {
+      admin
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+          .all()
+          .get();
+    }
     send(0, "gone", null);
     compactUntil("gone", 0);
 
     rig.start();
 
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("cannot find them"));
-    assertThat(rig.shown("gone", "catalog")).isEqualTo("{}");
+    assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("expired", "catalog")).isEqualTo("{}");
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()));
   }
 
   @Test

@@ -3,15 +3,20 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Doubt;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
+import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.Json;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.reload.ImportSweep;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.support.SourceGaps;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +56,57 @@ class KafkaDoubtsTest extends KafkaFixture {
     rig.expectState("events", "paused", "most are gone");
     assertThat(rig.sources.wholeAsOfNanos()).isEmpty();
     assertThat(rig.sources.backups().doubt("events")).contains("most are gone");
+
+    String unsourced = yaml(CATALOG).substring(0, yaml(CATALOG).indexOf("sources:"));
+    rig.node.apply(unsourced);
+    assertThat(rig.gaps()).singleElement().matches(gap -> gap.isNamed(rig.node.configuration()));
+    restart(yaml(CATALOG));
+    discard(rig.letters("events").getFirst());
+    Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  /** The topic is missing, so the source can prove nothing. */
+  @Test
+  void noDoubtEndsByTheWay() throws InterruptedException {
+    String whole = yaml("group: verdict, format: debezium").replace(topic, "missing");
+    rig = new Rig(whole, folder).start();
+    String question =
+        "{\"position\":\"missed:sweep-x\",\"group\":\"verdict\",\"reason\":\"?\",\"event\":\"{}\",\"whole\":true,\"atMillis\":1}";
+    rig.sources.backups().restoreLetters("events", List.of(Json.MAPPER.readTree(question)));
+    // A scan of staging ends the doubts on padded ids by itself, as StoredPaddedIdTest shows.
+    for (Doubt kind : Doubt.values()) {
+      String source = kind.name().startsWith("PADDED") ? "former" : "events";
+      new SourceGaps(rig.node.metadata()).open(kind, source, rig.group("verdict"), "", "why");
+    }
+    Map<String, Runnable> events = new LinkedHashMap<>();
+    events.put("a restart", () -> restart(whole));
+    events.put("a replay", this::replay);
+    events.put(
+        "a discard of all", () -> rig.sources.discard("events", DeadLetter.Selection.ALL).join());
+    events.put("another group's reload", () -> sweep("tags", rig.staging.fence().join()));
+    events.put("an unfenced import", () -> sweep("verdict", rig.staging.fence().join(), false));
+    events.put(
+        "a life", () -> restart(whole.replace("format:", "paths: {life: after.born}, format:")));
+    events.put("on_gap", () -> restart(whole.replace("format:", "on_gap: serve, format:")));
+    events.put("another topic", () -> restart(whole.replace("missing", "absent")));
+    events.put("another group", () -> restart(whole.replace("group: verdict", "group: tags")));
+    events.put("a removal", () -> rig.node.apply(whole.substring(0, whole.indexOf("sources:"))));
+    events.put("a return", () -> restart(whole));
+    events.put("accept-gap", () -> rig.sources.acceptGaps("events").join());
+    events.put(
+        "a look at the brokers",
+        () ->
+            Rig.eventually(() ->
+                assertThat(rig.gaps())
+                    .anyMatch(gap -> gap.reason().contains("there is no topic missing"))));
+
+    for (Map.Entry<String, Runnable> event : events.entrySet()) {
+      event.getValue().run();
+      if (!rig.node.configuration().sources().isEmpty()) {
+        rig.expectState("events", "paused", "missed:sweep-x");
+      }
+      assertThat(rig.gaps()).map(Gap::kind).as("after " + event.getKey()).contains(Doubt.values());
+    }
   }
 
   @Test
@@ -117,9 +173,17 @@ class KafkaDoubtsTest extends KafkaFixture {
   }
 
   private void sweep(String group, Fence fence) {
+    sweep(group, fence, true);
+  }
+
+  private void sweep(String group, Fence fence, boolean precedesExport) {
     ImportSweep sweep =
         new ImportSweep(
-            rig.node.configuration().group(group), fence, System.currentTimeMillis(), null, true);
+            rig.node.configuration().group(group),
+            fence,
+            System.currentTimeMillis(),
+            null,
+            precedesExport);
     for (Sweep.Cursor next = Sweep.Cursor.START; next != null; ) {
       next = rig.sources.sweep(sweep, next, Sweep.Scope.GONE_AND_UNSURE).join().swept().next();
     }

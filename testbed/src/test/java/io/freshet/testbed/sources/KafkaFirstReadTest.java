@@ -3,7 +3,11 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.freshet.model.json.Json;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.Sources;
+import io.freshet.sources.support.Stored;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -303,6 +307,7 @@ class KafkaFirstReadTest extends KafkaFixture {
     broker.createTopic(verdicts, 1);
     items("last");
     rig = new Rig(both(""), folder);
+    rig.level = Release.LEVEL_06 - 1;
     String checkpoint =
         "{'cluster':'%s','offsets':[{'topic':'%s','partition':0,'next':0,'metadata':''}]}"
             .formatted(rig.node.map().clusterId(), verdicts);
@@ -426,6 +431,92 @@ class KafkaFirstReadTest extends KafkaFixture {
       }
       expectOpen();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatAnotherSourceSawOfTheConnectorTellsAnAddedTableFromAnEmptyOne(boolean wasAdded) {
+    broker.createTopic(verdicts, 1);
+    items("last");
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      connect.commit("{'ts_usec':9000}");
+      connect.settings = wasAdded ? ",'table.include.list':'public.videos'" : "";
+      start("group: catalog, format: debezium" + connect.setting());
+      connect.expectMoreQuestions();
+      settle();
+
+      connect.settings = "";
+      connect.commit(wasAdded ? "{'ts_usec':9000}" : "{'ts_usec':9000,'lsn_proc':9}");
+      restart(both(connect.setting()));
+
+      if (wasAdded) {
+        Rig.eventually(() ->
+            assertThat(rig.gaps())
+                .anyMatch(gap -> gap.reason().contains("added to the connector later")));
+      } else {
+        Rig.eventually(() -> assertThat(rig.sources.backups().firstRead("verdicts")).isPresent());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readThatRelease050NotedNeedsAProofOrAYesBeforeTheFinish(boolean hasAged) throws Exception {
+    broker.createTopic(verdicts, 1);
+    if (hasAged) {
+      producer.send(new ProducerRecord<>(verdicts, "a", "{}")).get();
+      dropFirstVerdict();
+    }
+    rig =
+        new Rig(
+            withPlainVerdicts().replace("group: catalog", "reuses_ids: false, group: catalog"),
+            folder);
+    rig.level = Release.LEVEL_06 - 1;
+    rig.node
+        .metadata()
+        .put(
+            "sources/read/" + rig.group("verdict"),
+            Stored.encode(Map.of("sources", List.of("verdicts"))))
+        .join();
+    rig.start().expectState("verdicts", "running", "");
+
+    if (hasAged) {
+      Rig.eventually(() ->
+          assertThat(rig.sources.obstaclesToNewDefaults().join())
+              .singleElement()
+              .asString()
+              .contains("dropped the first events", "`freshet sources resume verdicts`"));
+      assertThat(rig.gaps()).isEmpty();
+      rig.sources.resume("verdicts").join();
+    }
+    Rig.eventually(() -> assertThat(rig.sources.obstaclesToNewDefaults().join()).isEmpty());
+  }
+
+  @Test
+  void readInABackupOfRelease050NeedsAProofOrAYes() throws Exception {
+    broker.createTopic(verdicts, 1);
+    streamVerdicts();
+    dropFirstVerdict();
+    start("group: catalog, format: debezium");
+    rig.sources
+        .backups()
+        .restoreFirstRead("verdicts", Json.MAPPER.readTree("{\"group\":\"verdict\"}"));
+
+    restart(withPlainVerdicts());
+
+    expectClosedFor("dropped the first events");
+  }
+
+  @Test
+  void connectThatIsAwayHoldsUpTheFinish() {
+    try (StandInConnect connect = new StandInConnect(topic)) {
+      start("group: catalog, format: debezium, reuses_ids: false" + connect.setting());
+    }
+
+    assertThat(rig.sources.obstaclesToNewDefaults().join())
+        .singleElement()
+        .asString()
+        .contains("no running connector");
   }
 
   @Test

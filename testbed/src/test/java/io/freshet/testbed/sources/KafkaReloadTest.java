@@ -10,6 +10,7 @@ import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.SourceGaps;
 import io.freshet.staging.Origin;
@@ -18,7 +19,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -36,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KafkaReloadTest extends KafkaFixture {
   private static final String WITHOUT_CONNECT =
       "group: catalog, format: debezium, paths: {version: after.rev}";
+  private static final String SOUND =
+      ",'skipped.operations':'none','value.converter.replace.null.with.default':'false'"
+          + ",'value.converter':'org.apache.kafka.connect.json.JsonConverter'";
   private static final String BLOCKING = ",'sequence':'[\\'5\\',\\'5\\']'";
 
   private long clock = 1000;
@@ -472,7 +478,12 @@ class KafkaReloadTest extends KafkaFixture {
     assertThat(rig.sources.discard("events", new DeadLetter.Selection(null, "", 100)).join())
         .isEqualTo(new DeadLetter.Discard(0, null));
     settle();
-    assertThat(rig.gaps()).singleElement().matches(gap -> gap.closes(rig.node.configuration()));
+    assertThat(rig.gaps())
+        .anyMatch(gap -> gap.kind() == Doubt.QUESTION)
+        .filteredOn(gap -> gap.kind() != Doubt.QUESTION)
+        .singleElement()
+        .matches(gap -> gap.closes(rig.node.configuration()));
+    connect.connectors = runningWith(SOUND);
     assertThat(rig.sources.obstaclesToNewDefaults().join())
         .singleElement()
         .asString()
@@ -482,7 +493,7 @@ class KafkaReloadTest extends KafkaFixture {
     expectNoGap();
     assertThat(shown("gone")).containsOnly("withdrawn");
     assertThat(rig.sources.obstaclesToNewDefaults().join()).isEmpty();
-    connect.settings = ",'snapshot.mode':'always'";
+    connect.connectors = runningWith(SOUND + ",'snapshot.mode':'always'");
     assertThat(rig.sources.obstaclesToNewDefaults().join())
         .singleElement()
         .asString()
@@ -516,7 +527,11 @@ class KafkaReloadTest extends KafkaFixture {
     row(0, "last", "b");
     settle();
 
-    assertThat(rig.gaps()).singleElement().matches(gap -> gap.closes(rig.node.configuration()));
+    assertThat(rig.gaps())
+        .anyMatch(gap -> gap.kind() == Doubt.QUESTION)
+        .filteredOn(gap -> gap.kind() != Doubt.QUESTION)
+        .singleElement()
+        .matches(gap -> gap.closes(rig.node.configuration()));
     rig.expectState("events", "paused", "may be partial");
   }
 
@@ -530,7 +545,11 @@ class KafkaReloadTest extends KafkaFixture {
     settle();
 
     assertThat(shown("a", "gone", "by hand")).containsExactly("{}", "withdrawn", "{}");
-    assertThat(rig.gaps()).singleElement().matches(gap -> !gap.closes(rig.node.configuration()));
+    assertThat(rig.gaps())
+        .anyMatch(gap -> gap.kind() == Doubt.QUESTION)
+        .filteredOn(gap -> gap.kind() != Doubt.QUESTION)
+        .singleElement()
+        .matches(gap -> !gap.closes(rig.node.configuration()));
     rig.sources.resume("events").join();
     rig.expect("by hand", "catalog", "withdrawn");
     expectNoGap();
@@ -635,6 +654,70 @@ class KafkaReloadTest extends KafkaFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itemThatComesAfterALookupsReloadIsNotServedUnasked(boolean isLinked) throws Exception {
+    dropEvents(0);
+    AtomicBoolean isDown = new AtomicBoolean();
+    try (JsonServer service =
+        new JsonServer(request ->
+            isDown.get()
+                ? new JsonServer.Reply(503, Map.of())
+                : request.uri().startsWith("/bad")
+                    ? new JsonServer.Reply(200, verdict(1, "taken_down"))
+                    : new JsonServer.Reply(404, Map.of()))) {
+      String lookup =
+          "%slookup: {url: '%s/{id}', lag_ms: 1, audit_per_second: 0}, fields: {state"
+              .formatted(isLinked ? "link: catalog.title, " : "", service.url());
+      rig =
+          new Rig(
+                  yaml("group: verdict, format: announcements")
+                      .replace("fields: {state", lookup)
+                      .replace("title: text", "title: keyword"),
+                  folder)
+              .start();
+      Rig.eventually(
+          () -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.LATER_ITEMS));
+      Function<String, Cell> verdict =
+          id ->
+              isLinked
+                  ? rig.staging
+                      .readParent(rig.group("verdict"), ItemId.of(id))
+                      .join()
+                      .cell(rig.group("verdict"))
+                  : rig.cell(id, "verdict");
+      Set<String> unguarded = ConcurrentHashMap.newKeySet();
+      rig.afterEachChange =
+          change -> {
+            String row = change.id().toString().replace("by ", "");
+            if (change.group() == rig.group("catalog") && verdict.apply(row).latest() == null) {
+              unguarded.add(row);
+            }
+          };
+
+      for (String id : List.of("bad", "good", "bad-later", "good-later")) {
+        isDown.set(id.endsWith("later"));
+        rig.write(
+            new Change.Put(
+                    ItemId.of(isLinked ? "by " + id : id),
+                    rig.group("catalog"),
+                    Version.of(1),
+                    Fields.of(id))
+                .in(new Life(Version.of(7))));
+      }
+      assertThat(unguarded).isSubsetOf("good");
+      assertThat(verdict.apply("good-later").owed()).isNotNull();
+
+      isDown.set(false);
+      Rig.eventually(() -> {
+        assertThat(Stream.of("good", "good-later").map(verdict))
+            .allMatch(cell -> cell.latest() == null);
+        assertThat(Stream.of("bad", "bad-later").map(verdict))
+            .allMatch(cell -> cell.owed() == null && cell.hasRow());
+      });
+    }
+  }
+
   @Test
   void lookupEndsTheFirstReadOfAnAgedTopicOnlyAfterTheOwnersBacklog() throws Exception {
     String videos = topic + "-videos";
@@ -667,6 +750,46 @@ class KafkaReloadTest extends KafkaFixture {
           () -> assertThat(rig.gaps()).map(Gap::kind).containsExactly(Doubt.LATER_ITEMS));
       assertThat(rig.shown("a", "verdict")).isIn("pending", "{'state':'taken_down'}");
     }
+  }
+
+  @Test
+  void snapshotRightAfterMendedSettingsEndsTheirGap() throws Exception {
+    connect.connectors = runningWith("");
+    start(catalog);
+    snapshot("a", "b");
+    settle();
+    Rig.eventually(() -> assertThat(rig.gaps()).map(Gap::kind).contains(Doubt.LOSSY_SETTINGS));
+
+    connect.connectors = "{}";
+    snapshot("a", "b");
+    insert(0, "c");
+    insert(1, "d");
+    settle();
+    connect.connectors = runningWith(SOUND);
+
+    expectNoGap();
+  }
+
+  @Test
+  void lossySettingsHoldUpTheFinishAndLeaveNoGapForRelease050() throws Exception {
+    connect.connectors = runningWith("");
+    rig = new Rig(yaml(catalog + ", reuses_ids: false"), folder);
+    rig.level = Release.LEVEL_06 - 1;
+    rig.start();
+    settle();
+
+    assertThat(rig.sources.obstaclesToNewDefaults().join())
+        .singleElement()
+        .asString()
+        .contains("sources resume");
+    assertThat(rig.gaps()).isEmpty();
+    rig.sources.resume("events").join();
+    assertThat(rig.sources.obstaclesToNewDefaults().join()).isEmpty();
+  }
+
+  private String runningWith(String settings) {
+    return "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'topics':['%s'],'status':{'tasks':[{'state':'RUNNING'}]}}}"
+        .formatted(settings, topic);
   }
 
   private static Object verdict(int version, String state) {

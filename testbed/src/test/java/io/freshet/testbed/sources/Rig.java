@@ -19,6 +19,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.runtime.Defence;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
@@ -53,6 +54,7 @@ final class Rig implements AutoCloseable {
   volatile Predicate<Change> tooLarge = _ -> false;
   volatile boolean roomForLetters = true;
   volatile int shardOfDebts;
+  int level = Release.THIS.newestLevel();
   volatile Runnable afterEachFence = () -> {};
   volatile Consumer<Change> afterEachChange = _ -> {};
   Sources sources;
@@ -154,7 +156,7 @@ final class Rig implements AutoCloseable {
   }
 
   Rig start() {
-    sources = node.start(staging);
+    sources = node.start(staging, level);
     eventually(() -> assertThat(sources.status().join()).isNotEmpty());
     return this;
   }

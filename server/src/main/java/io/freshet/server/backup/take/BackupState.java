@@ -54,6 +54,10 @@ public final class BackupState {
       return KEY.equals(kind);
     }
 
+    public boolean holdsFirstRead() {
+      return READ.equals(kind);
+    }
+
     public boolean holdsGap() {
       return GAP.equals(kind);
     }

@@ -15,6 +15,7 @@ import io.freshet.model.json.ChildrenJson;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.DueItems;
 import io.freshet.search.query.ItemLookup;
+import io.freshet.sources.resolve.UnaskedItems;
 import io.freshet.staging.rules.Holds;
 import java.time.Instant;
 import java.util.Locale;
@@ -94,7 +95,7 @@ record Explanation(
     if (group.link() != null) {
       return "link";
     }
-    if (Holds.stampOf(cell) != 0) {
+    if (Holds.stampOf(cell) != 0 && Holds.stampOf(cell) != UnaskedItems.STAMP) {
       return "dead_letter";
     }
     return group.lookup() != null ? "lookup" : "source";

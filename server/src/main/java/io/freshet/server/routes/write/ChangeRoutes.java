@@ -69,10 +69,15 @@ public final class ChangeRoutes {
     UnaryOperator<Change> corrected =
         corrections(configuration, correct, call.parameter("replaces"));
     ReloadToken reload = reload(call, origin);
+    UnaryOperator<Change> ordered =
+        origin.bulk()
+            ? UnorderedRows.of(configuration, backend.map().gaps())::lowered
+            : UnaryOperator.identity();
     UnaryOperator<Change> meant =
-        reload == null
-            ? corrected
-            : row -> reload.meaning(backend.map(), configuration, corrected.apply(row));
+        row -> {
+          Change stated = ordered.apply(corrected.apply(row));
+          return reload == null ? stated : reload.meaning(backend.map(), configuration, stated);
+        };
     if (configuration.restoring() == Restoring.LOADING) {
       throw new UnavailableException(
           "the cluster takes no writes while a backup is loaded into it");
@@ -109,10 +114,13 @@ public final class ChangeRoutes {
   private CompletableFuture<Boolean> markSeen(
       Call call, Origin origin, ChangeBatch batch, ReloadToken reload, Fence asOf, Fence correct) {
     Configuration configuration = backend.configuration();
+    UnorderedRows order = UnorderedRows.of(configuration, backend.map().gaps());
+    UnaryOperator<Change> meaning =
+        row -> reload.meaning(backend.map(), configuration, order.lowered(row));
     ReloadedRows uncorrected =
         ReloadedRows.uncorrected(
-            correct.sequences().isEmpty() ? List.of() : batch.lines(),
-            row -> reload.meaning(backend.map(), configuration, row));
+            correct.sequences().isEmpty() ? List.of() : batch.lines(), meaning);
+
     boolean areBackdated = !asOf.merge(correct).sequences().isEmpty();
     return bulkTurns
         .send(configuration, origin, uncorrected, call.eventLoop())
@@ -120,8 +128,23 @@ public final class ChangeRoutes {
             _ ->
                 bulkTurns.send(
                     configuration,
+                    Origin.live(origin.source()),
+                    ReloadedRows.unordered(batch.lines(), meaning, order),
+                    call.eventLoop()),
+            call.eventLoop())
+        .thenCompose(_ ->
+            backend
+                .sources()
+                .keepRefused(ReloadedRows.refused(batch.lines(), meaning, configuration.owner())))
+        .thenComposeAsync(
+            _ ->
+                bulkTurns.send(
+                    configuration,
                     origin,
-                    ReloadedRows.seen(batch.lines(), areBackdated),
+                    ReloadedRows.seen(
+                        batch.lines(),
+                        areBackdated,
+                        row -> reload.markOf(backend.map(), configuration, row)),
                     call.eventLoop()),
             call.eventLoop());
   }

@@ -7,6 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -21,6 +22,8 @@ import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.server.jobs.Job;
+import io.freshet.server.jobs.JobTable;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Fences;
 import io.freshet.server.security.Permission;
@@ -29,6 +32,7 @@ import io.freshet.sources.reload.Sweep;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -98,13 +102,8 @@ public final class ReloadRoutes {
 
   private CompletableFuture<Reply> sweep(Call call) {
     ReloadToken reload = ReloadToken.read(backend.map(), call.parameter("reload"));
-    ImportSweep sweep =
-        new ImportSweep(
-            group(call),
-            reload.fence(),
-            reload.beganAtMillis(),
-            version(call.parameter("version")),
-            reload.precedesExport());
+    GroupSpec group = group(call);
+    Version version = version(call.parameter("version"));
     Sweep.Cursor cursor = cursor(call.parameter("cursor"));
     Sweep.Scope scope = scope(call.parameter("withdraw"));
     return backend
@@ -112,13 +111,73 @@ public final class ReloadRoutes {
         .fence()
         .thenCompose(head -> {
           Fences.requireReached(head, reload.fence());
-          return backend.sources().sweep(sweep, cursor, scope);
+          return scope != Sweep.Scope.NOTHING && backend.map().isSince06()
+              ? importsSince(reload, group)
+              : completedFuture(List.<Job>of());
+        })
+        .thenCompose(others -> {
+          ImportSweep sweep =
+              new ImportSweep(
+                  group,
+                  reload.fence(),
+                  oldestExport(reload, others),
+                  version,
+                  reload.precedesExport());
+          Optional<Job> later =
+              others.stream()
+                  .filter(job -> !reload.precedesExport() && version == null && mayHaveWritten(job))
+                  .findFirst();
+          return later
+              .map(job -> requireNoneGone(sweep, cursor, job))
+              .orElseGet(CompletableFuture::allOf)
+              .thenCompose(_ -> backend.sources().sweep(sweep, cursor, scope));
         })
         .thenCompose(page ->
             page.endedGaps() == 0
                 ? completedFuture(page)
                 : backend.admin().catchUp().thenApply(_ -> page))
         .thenApply(ReloadRoutes::reply);
+  }
+
+  /** The group's other imports that have run since this one's export. */
+  private CompletableFuture<List<Job>> importsSince(ReloadToken reload, GroupSpec group) {
+    String own = reload.write(backend.map());
+    return new JobTable(backend.metadata())
+        .readAll()
+        .thenApply(jobs ->
+            jobs.stream()
+                .filter(job -> job.group().equals(group.name()) && !own.equals(job.reload()))
+                .filter(job -> job.updatedAt().toEpochMilli() > reload.beganAtMillis())
+                .toList());
+  }
+
+  /** The sweep spares their rows, so it makes up for no gap that one of their exports precedes. */
+  private long oldestExport(ReloadToken reload, List<Job> others) {
+    return others.stream()
+        .filter(job -> job.reload() != null)
+        .mapToLong(job -> ReloadToken.read(backend.map(), job.reload()).beganAtMillis())
+        .reduce(reload.beganAtMillis(), Math::min);
+  }
+
+  private static boolean mayHaveWritten(Job job) {
+    return job.state().equals(Job.RUNNING) || job.outcomes().containsKey(Outcome.APPLIED.label());
+  }
+
+  /** An unfenced export is no newer than its files, so it may lack the rows of any import since. */
+  private CompletableFuture<Void> requireNoneGone(
+      ImportSweep sweep, Sweep.Cursor cursor, Job later) {
+    return backend
+        .sources()
+        .sweep(sweep, cursor, Sweep.Scope.NOTHING)
+        .thenAccept(page -> {
+          if (page.swept().tally().gone() > 0) {
+            throw new Refusal(
+                ErrorCode.CONFLICT,
+                ("nothing was withdrawn, since the rows of the job %s may be newer than this export."
+                        + " Run `freshet fence`, export again, and give --fence")
+                    .formatted(later.name()));
+          }
+        });
   }
 
   private GroupSpec group(Call call) {

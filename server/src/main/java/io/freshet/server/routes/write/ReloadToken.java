@@ -43,14 +43,27 @@ record ReloadToken(Fence fence, long beganAtMillis, boolean precedesExport) {
     if (!precedesExport || !(row.lifeless() instanceof Change.Put put)) {
       return row;
     }
-    boolean linked = requireNonNull(configuration.group(put.group())).link() != null;
-    int shard = map.shardOf(linked ? Parents.address(put).id() : put.id());
+
     return new Change.Found(
             put.id(),
             put.group(),
             put.version(),
             put.fields(),
-            map.sharding().sequenceOf(fence, shard))
+            sequenceFor(map, configuration, put))
         .in(row.life());
+  }
+
+  /** A mark counts from its export's fence, so that it keeps no row from a later export's sweep. */
+  Change markOf(ClusterMap map, Configuration configuration, Change row) {
+    Change.Seen mark = new Change.Seen(row.id(), row.group());
+    return precedesExport && map.isSince06()
+        ? new Change.Seen(row.id(), row.group(), sequenceFor(map, configuration, mark) + 1)
+        : mark;
+  }
+
+  private long sequenceFor(ClusterMap map, Configuration configuration, Change row) {
+    boolean linked = requireNonNull(configuration.group(row.group())).link() != null;
+    return map.sharding()
+        .sequenceOf(fence, map.shardOf(linked ? Parents.address(row).id() : row.id()));
   }
 }
