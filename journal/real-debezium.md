@@ -64,4 +64,19 @@ Since 0.6.0 a row may be withheld. The first checker for that was twice judged l
 | One run has neither lives nor `connect`. Each step and each search that shows an old item's row must have the mark at that moment | Upgraded sources run so |
 | A search may fail once the first connector has crashed into a second snapshot | That skips changes, as a move does. Seed 1 never does it, and seed 2 failed there |
 
-It now has a child table too. `-Dall.faults=true` adds a start-over, a failover to a real replica, added partitions, retention, and compaction of an unread backlog. `-Dgiven` chooses the sources' settings.
+`-Dall.faults=true` adds changes of children, a start-over, a failover to a real replica, added partitions, retention, and compaction of an unread backlog. `-Dgiven` chooses the sources' settings.
+
+Every run of this work is below. The code changed between them.
+
+| Seed and database | Passed | Failed |
+|---|---|---|
+| 1, PostgreSQL | 4 | 1: a sweep stalled, while an insert could wait five minutes |
+| 1, MariaDB | 3 | 3: the trial's own error, [a lost child](bugs/child-is-lost-after-move-to-lower-log.md), and [a missing item](bugs/recreated-item-missing-in-mariadb-trial.md) |
+| 2, MySQL and MariaDB | 0 | 2: the closing after a first connector's crash |
+| 3, MySQL and MariaDB | 2 | 0 |
+| 4, PostgreSQL without `connect` | 0 | 1: a wait that needed a yes |
+| 5, MySQL, all faults | 0 | 2: a false loss after a failover, and a truncation that a compacted topic refused |
+| 5, MariaDB, all faults | 1 | 1: a needless question after a failover |
+| 5 on MySQL and 6 on MariaDB, all faults | 0 | 4: the trial's own errors |
+| 7 on PostgreSQL and 8 on MySQL, all faults | 2, after the fix | 2: [a takedown that stayed](bugs/lifted-takedown-hides-next-life-after-snapshot.md) |
+| 9, PostgreSQL, all faults | 0 | 1: a letter about a takedown whose delete was staged |

@@ -23,6 +23,9 @@ import java.util.Map;
  * uses it.
  */
 final class SharedKeys {
+  /** After lost changes the key may be a stale row's, whose sweep waits for this insert. */
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(15);
+
   private record Waiting(Reading insert, long sinceNanos) {}
 
   private final Map<Target, Waiting> inserts = new LinkedHashMap<>();
@@ -118,7 +121,7 @@ final class SharedKeys {
     ReadEvent insert = (ReadEvent) waiting.insert().event();
     return newestMillis > insert.inStream().sourceMillis() || insert.event().followsAHole()
         ? MovedRows.GRACE
-        : MovedRows.LONGEST_STALL;
+        : LONGEST_STALL;
   }
 
   boolean hasWaiting(Target row) {

@@ -306,6 +306,24 @@ class DebeziumKeysTest extends KafkaFixture {
   }
 
   @Test
+  void childReturnsToItsFormerItemAfterAMoveToALowerLog() {
+    start(CHILDREN);
+    for (String step : List.of("c a", "d a", "c b", "r b", "d b", "c c", "d c", "c a")) {
+      transaction += 5000;
+      lsn = step.startsWith("r") ? 0 : lsn;
+      post(
+          event(
+              0,
+              step.substring(0, 1),
+              "{'id':1}",
+              "'tags':'x','video':'" + step.substring(2) + "'"));
+    }
+    settle();
+
+    assertThat(rig.shown("a", "tags")).isEqualTo("{'tags':['x']}");
+  }
+
+  @Test
   void historyOfAVersionedTableIsNoChangeOfItsRows() {
     String living = "{'id':'%s','end':'2038-01-19T03:14:07.999999Z'}";
     String ended = "{'id':'%s','end':'2026-01-01T10:00:00.5Z'}";

@@ -26,6 +26,9 @@ final class RandomChildren {
 
   RandomChildren(long seed) {
     random = new Random(seed);
+    for (int i = 0; i < KEYS; i++) {
+      var _ = change();
+    }
   }
 
   /** The statements that give a new database the table as it is. */
