@@ -150,6 +150,23 @@ class CutTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {-400, -60_000})
+  void fastClockDoesNotTakeTheTimeBesideASlowOne(int millis) {
+    configuration = SCHEDULED;
+    start(1, 3, 1);
+    List<String> names = List.copyOf(cluster.running());
+    world.node(names.get(0)).jumpClock(Duration.ofMillis(millis));
+    world.node(names.get(1)).jumpClock(Duration.ofDays(1));
+    world.runFor(Duration.ofSeconds(2));
+    world.node(names.get(2)).kill();
+    world.runFor(Duration.ofSeconds(10));
+
+    Cuts cuts = cluster.control(names.getFirst()).cuts();
+    world.await(cuts.read().thenApply(Cut::toFence));
+    assertThat(cuts.millis()).isLessThanOrEqualTo(clockOf(names.getFirst()) - millis);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {-1, 1})
   void nodeWithAWrongClockKnowsThePresentTime(int hours) {
     start(1, 3, 1);

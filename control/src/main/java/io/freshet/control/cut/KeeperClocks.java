@@ -13,6 +13,10 @@ import java.util.function.LongUnaryOperator;
 /** What the keepers' clocks showed. Those that did not answer leave open what most have reached. */
 record KeeperClocks(List<Long> millis) {
   private static final long NO_ANSWER = 0;
+  private static final long USUAL_SKEW_MILLIS = 1000;
+
+  /** Longer than an election, during which the time stands still. */
+  private static final long LONGEST_STEP_MILLIS = 10_000;
 
   /** It never fails. */
   static CompletableFuture<KeeperClocks> ask(Environment env, Epoch epoch) {
@@ -36,12 +40,18 @@ record KeeperClocks(List<Long> millis) {
   }
 
   /**
-   * A clock that is behind a time which most had reached before is slow, and holds nothing back.
+   * A clock that is well behind a time which most had reached before is slow, and holds nothing
+   * back. The others then decide, but only as far as that time can have moved on since.
    */
   long reachedAfter(long earlier) {
-    return Math.min(
-        atMost(),
-        reachedByMost(clock -> (clock != NO_ANSWER && clock < earlier) ? Long.MAX_VALUE : clock));
+    long byTheOthers =
+        Math.min(
+            atMost(),
+            reachedByMost(clock ->
+                (clock != NO_ANSWER && clock < earlier - USUAL_SKEW_MILLIS)
+                    ? Long.MAX_VALUE
+                    : clock));
+    return byTheOthers <= earlier + LONGEST_STEP_MILLIS ? byTheOthers : atLeast();
   }
 
   private long reachedByMost(LongUnaryOperator counted) {

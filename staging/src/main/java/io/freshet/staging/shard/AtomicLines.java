@@ -22,6 +22,11 @@ final class AtomicLines {
     boolean isDeleted = row.isDeleted();
     for (int place = 0; place < lines.size(); place++) {
       Change line = lines.get(place);
+      if (line.deletes()) {
+        // What stands before a delete is the old item's, even if that delete has come before.
+        places.addAll(waiting);
+        waiting.clear();
+      }
       (isDeleted && line.group() != owner ? waiting : places).add(place);
       isDeleted = line.deletes() || (isDeleted && !Overtaking.creates(line));
       if (!isDeleted) {

@@ -61,6 +61,12 @@ class RefusedWritesTest {
   }
 
   @Test
+  void lineBeforeARepeatedDeleteIsTheOldItems() {
+    write(DELETE);
+    assertThat(write(ADD, DELETE, CREATE)).startsWith(Outcome.DELETED).endsWith(Outcome.APPLIED);
+  }
+
+  @Test
   void refusalsLeaveTheHeapAndAreStillKnown() {
     Environment env = new World(1).node("a").environment();
     SideKeys keys = new SideKeys(env.disk().openStore("shard"), env.meters().counter("reads"));
