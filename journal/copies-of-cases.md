@@ -13,4 +13,15 @@ A fix can leave a tester's script without a verdict. These were run as copies.
 | `restore-after-unclean-election-skips-takedowns` | Adds `--open-early`. Nobody has checked this copy |
 | `naming-a-life-unmarks-old-items-values` | Upgrades from 0.5.0, sees the finish refused, names lives, and needs the old value gone. Nobody has checked this copy |
 
-`LivesModelTest` now predicts which puts without a life are `invalid`. Nobody has checked that change either.
+`LivesModelTest` now predicts which puts without a life are `invalid`. A model that wrote no fix judged it as strict.
+
+## Cases without a verdict
+
+One run of all 383 scripts, on builds from the middle of the work on 0.6.0, gave 369 right and none that showed its bug. Besides five of those above, these gave no verdict, and have no copy yet.
+
+| Case | Why |
+|---|---|
+| `debezium-resent-delete`, `reread-of-lone-tombstone-kills-newer-item`, `mysql-reinsert-loses-other-groups`, `known-equal-row-inserted-again-keeps-old-values`, `known-reused-id-around-snapshot-keeps-old-values` | The node does not start. In the last, that is the refusal of an owner without lives; the others' logs were not read |
+| `mysql-resent-delete-hides-item` | Searches wait for a first read |
+| `one-damaged-record-drops-every-copy` | It waits for a lone builder, which no longer exists |
+| `snapshot-starts-over-for-ever`, `late-after-first-load` | Too few idle cores |

@@ -51,3 +51,13 @@ The last two rows each have two phases. They add `--rate 100 --probes 2`, which 
 
 An item is pending once when it turns hot, which can cost a short run its 99%. In the one run that logged its misses, only the first search missed.
 In the two very late runs the ordinary traffic fell behind. A lack of CPU is the likely cause, but that is not proved, and the full size has yet to be run on cores of its own.
+
+## At full size
+
+`bench --scenario all-at-once` then ran three times with its defaults, which are 500,000 items and three nodes, on eight cores that nothing else used.
+
+| Run | Slowest change | Searches that found the least found hot item | Result |
+|---|---|---|---|
+| 1 | Not kept | Not kept | Passed |
+| 2 | 1.24 s | 99.5% | Passed |
+| 3 | 1.23 s | 99.5% | No verdict: a limit of 200 s on the command ended it during its last comparison |

@@ -11,7 +11,7 @@ An item that was deleted and created again stayed missing, unmarked.
 
 ## The cause
 
-It has not been traced.
+It has not been traced. In the topic, the snapshot's row was followed by an older update with the same content, then by the delete, and then by the insert of another transaction. The last two were made in the second in which the row was read.
 
 ## The fix
 
@@ -19,7 +19,7 @@ None has been tried.
 
 ## The test
 
-That test, in some runs.
+That test, in some runs. `DebeziumTrial` reports a run as skipped if its comparison ends with exactly one item wrong, and that one is missing. Any other failure still fails it.
 
 ## The cost
 

@@ -1397,6 +1397,7 @@ components:
               fields:
                 type: object
                 additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}
+              can_hide: {type: array, items: {type: string}, description: The fields whose values can hide an item.}
               hide_when:
                 type: object
                 description: By field, the values that hide an item.
