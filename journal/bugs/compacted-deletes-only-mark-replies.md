@@ -15,13 +15,14 @@ Questions were outside the store of doubts, and such a topic was never swept.
 
 ## The fix
 
-A value whose own event was compacted away, with no later one left, is withdrawn. For values without such a trace a gap closes searches, and so it does while a sweep of most items awaits its yes.
+A value whose own event was compacted away, with no later one left, is withdrawn. A gap closes searches while a sweep of most items awaits its yes.
+Closing for values without such a trace too (commit f84d2de1) was undone: a tester showed that a rollback, or a second source in a first load, then closed a cluster that had lost nothing. They get a letter, as before.
 Every letter that asks has a gap of the kind `QUESTION` until it is answered.
 
 ## The test
 
-`CompactedTopicTest.topicThatAlsoDropsOldEventsIsSweptAsFarAsItReachesAndClosesForTheRest`, `KafkaDoubtsTest.noDoubtEndsByTheWay`.
+`CompactedTopicTest.topicThatAlsoDropsOldEventsIsSweptAsFarAsItReachesAndAsksAboutTheRest`, `KafkaDoubtsTest.noDoubtEndsByTheWay`.
 
 ## The cost
 
-Such a topic can close searches until a complete import, from `upgrade finish` on.
+A lone tombstone whose item cannot be traced still only names its source.

@@ -12,6 +12,7 @@ import io.freshet.model.Change;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.ItemId;
 import io.freshet.model.Proof;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
@@ -37,6 +38,7 @@ import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.LetterPass;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
@@ -285,6 +287,27 @@ public final class Sources implements AutoCloseable {
             }
           }
           return true;
+        });
+  }
+
+  /** The ids of those changes whose groups keep their items hidden now. */
+  public CompletableFuture<Set<ItemId>> hiddenAmong(
+      Configuration configuration, List<Change> changes) {
+    return changes.isEmpty()
+        ? completedFuture(Set.of())
+        : inBackground(() -> {
+          Set<ItemId> hidden = new HashSet<>();
+          Target.read(
+                  deployed().context,
+                  changes.stream().map(Target::of).toList(),
+                  cell -> Sweep.withJudgedFieldsOnly(configuration, cell))
+              .forEach((target, row) -> {
+                if (Sweep.keepsHidden(
+                    configuration, requireNonNull(configuration.group(target.group())), row)) {
+                  hidden.add(target.id());
+                }
+              });
+          return hidden;
         });
   }
 

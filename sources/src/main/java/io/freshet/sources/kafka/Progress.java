@@ -152,18 +152,13 @@ final class Progress {
       isCompacted |= noteHole(expected, reached.offset(), end, topics, bases);
       long retention = topics.tombstoneMillis(partition.topic());
       // Half of it, since the producers' clocks are not this node's.
-      long away = now - Math.max(beganAt, eventAt);
-      if (away > retention / 2) {
+      if (now - Math.max(beganAt, eventAt) > retention / 2) {
         if (hasMetAHole
             && hadCaughtUp
             && now - eventAt > Math.max(retention, SHORTEST_OUTAGE_MILLIS)) {
           sweeper.callForAfterGap(partition, next);
-        } else if (hasMetAHole && away > retention) {
-          sweeper.callFor();
-        } else {
-          sweeper.callAsAPrecaution();
         }
-        beganAt = now;
+        callForSweep(sweeper);
       }
     }
     moveTo(reached);
@@ -259,14 +254,18 @@ final class Progress {
   void sweepForLostIds(Sweeper sweeper) {
     if (mayHaveLostAnId && next >= holeUntil) {
       mayHaveLostAnId = false;
-      beganAt = System.currentTimeMillis();
-      sweeper.callFor();
+      callForSweep(sweeper);
     }
   }
 
   /** Whether a tombstone with this key only repeats the delete before it. */
   boolean hasJustDeleted(byte @Nullable [] key) {
     return deletedKey == hash(key);
+  }
+
+  private void callForSweep(Sweeper sweeper) {
+    beganAt = System.currentTimeMillis();
+    sweeper.callFor();
   }
 
   /** The offset to commit once all that was read is durable. */

@@ -78,7 +78,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
   /** Each reads its rows again, since a yes may come long after its question. */
   void settleApproved(SnapshotLog log) throws InterruptedException {
     if (questions.isOpen(source.group.name())) {
-      fromCompactedTopics(true, false);
+      fromCompactedTopics(true);
     }
     for (Snapshot snapshot : log.judged()) {
       if (questions.isOpen(snapshot.name())) {
@@ -91,10 +91,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     questions.closeThoseOnReloads();
   }
 
-  /**
-   * @param isPrecaution whether only a wrong clock could have let a tombstone go unread
-   */
-  void fromCompactedTopics(boolean approved, boolean isPrecaution) throws InterruptedException {
+  void fromCompactedTopics(boolean approved) throws InterruptedException {
     List<Gap> mended = openGaps(COMPACTION_GAP);
     try (TopicReload topics = new TopicReload(source, context, activity)) {
       AtomicBoolean hasUntraced = new AtomicBoolean();
@@ -106,8 +103,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
               approved ? Trust.APPROVED : Trust.UNLESS_MANY_AND_MOST_ARE_GONE,
               source.group.name(),
               "the topics");
-      boolean mayLackDeletes =
-          result == Result.NOTHING_DONE || (hasUntraced.get() && !isPrecaution);
+      boolean mayLackDeletes = result == Result.NOTHING_DONE;
       boolean hasGap = !mended.isEmpty() || (mayLackDeletes && context.isSince06());
       if (hasGap && mended.isEmpty()) {
         openCompactionGap(source.group.name());

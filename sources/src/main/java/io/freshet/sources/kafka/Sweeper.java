@@ -49,7 +49,6 @@ final class Sweeper {
   private final StartOvers startOvers;
   private final Stored<Questions.Approval> approval;
   private final AtomicLong calls = new AtomicLong();
-  private final AtomicLong lastEarnest = new AtomicLong();
   private final AtomicLong choresRead = new AtomicLong(1);
   private final Lock namelessLock = new ReentrantLock();
   private final Queue<SnapshotArrival> postponed = new ConcurrentLinkedQueue<>();
@@ -83,12 +82,6 @@ final class Sweeper {
 
   /** Asks for a reload of the compacted topics that begins after this call. */
   void callFor() {
-    lastEarnest.set(calls.get() + 1);
-    callAsAPrecaution();
-  }
-
-  /** The same while no tombstone can have expired unread, unless a clock is wrong. */
-  void callAsAPrecaution() {
     calls.incrementAndGet();
   }
 
@@ -243,7 +236,7 @@ final class Sweeper {
       if (source.isDebezium) {
         awaitOtherPartitions();
       }
-      reloads.fromCompactedTopics(false, lastEarnest.get() <= answered);
+      reloads.fromCompactedTopics(false);
       answered = call;
     }
     return hasWork;

@@ -247,7 +247,7 @@ class StaleRepliesTest {
         loseWhileDown(cluster, broker, "videos");
         eventually(() -> assertThat(search(node, "{}").status()).isEqualTo(503));
         String fence = freshFence(node);
-        Path rows = export("bad,2,taken_down\nbanned,2,taken_down\nagain,1,ok\nlate,1,ok");
+        Path rows = export("bad,2,taken_down\nbanned,2,ok\nagain,1,ok\nlate,1,ok");
         producer.send(
             new ProducerRecord<>(
                 "videos",

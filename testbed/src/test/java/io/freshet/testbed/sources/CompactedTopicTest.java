@@ -227,7 +227,7 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
-  void topicThatAlsoDropsOldEventsIsSweptAsFarAsItReachesAndClosesForTheRest() throws Exception {
+  void topicThatAlsoDropsOldEventsIsSweptAsFarAsItReachesAndAsksAboutTheRest() throws Exception {
     set("cleanup.policy", "compact,delete");
     start("group: catalog, reuses_ids: false");
     send(0, "expired", EMPTY);
@@ -248,8 +248,7 @@ class CompactedTopicTest extends KafkaFixture {
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("cannot find them"));
     assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("expired", "catalog")).isEqualTo("{}");
-    discard(rig.letters("events").getFirst());
-    assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration()));
+    assertThat(rig.gaps()).anyMatch(gap -> gap.isNamed(rig.node.configuration()));
   }
 
   @Test

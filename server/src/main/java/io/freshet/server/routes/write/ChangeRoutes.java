@@ -124,12 +124,17 @@ public final class ChangeRoutes {
     boolean areBackdated = !asOf.merge(correct).sequences().isEmpty();
     return bulkTurns
         .send(configuration, origin, uncorrected, call.eventLoop())
+        .thenCompose(_ ->
+            backend
+                .sources()
+                .hiddenAmong(
+                    configuration, ReloadedRows.mayOverrule(batch.lines(), meaning, order)))
         .thenComposeAsync(
-            _ ->
+            hidden ->
                 bulkTurns.send(
                     configuration,
                     Origin.live(origin.source()),
-                    ReloadedRows.unordered(batch.lines(), meaning, order),
+                    ReloadedRows.unordered(batch.lines(), meaning, order, hidden),
                     call.eventLoop()),
             call.eventLoop())
         .thenCompose(_ ->

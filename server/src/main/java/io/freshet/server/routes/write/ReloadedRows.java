@@ -3,11 +3,13 @@ package io.freshet.server.routes.write;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -68,11 +70,15 @@ final class ReloadedRows implements BulkTurns.Rows {
 
   /** The rows that no version orders. A conflict means a write since the fence. */
   static ReloadedRows unordered(
-      List<ChangeBatch.Line> written, UnaryOperator<Change> meaning, UnorderedRows order) {
+      List<ChangeBatch.Line> written,
+      UnaryOperator<Change> meaning,
+      UnorderedRows order,
+      Set<ItemId> hidden) {
     ReloadedRows rows =
         new ReloadedRows(
             written,
-            (row, answer) -> order.isForTheFence(meaning.apply(row), answer),
+            (row, answer) ->
+                !hidden.contains(row.id()) && order.isForTheFence(meaning.apply(row), answer),
             (row, lost) ->
                 UnorderedRows.overruling(
                     meaning.apply(row), requireNonNullElse(lost.version(), Version.of(0))));
@@ -95,6 +101,16 @@ final class ReloadedRows implements BulkTurns.Rows {
       }
     }
     return rows;
+  }
+
+  /** A repeated takedown may leave no trace after the fence, so these lift none. */
+  static List<Change> mayOverrule(
+      List<ChangeBatch.Line> written, UnaryOperator<Change> meaning, UnorderedRows order) {
+    return written.stream()
+        .filter(line ->
+            line.change != null && order.isForTheFence(meaning.apply(line.change), line.result))
+        .map(Slices::changeOf)
+        .toList();
   }
 
   @Override
