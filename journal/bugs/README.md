@@ -7,57 +7,28 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 2 | [change-waits-behind-snapshot-after-move](change-waits-behind-snapshot-after-move.md) | After a MySQL database moves, a change can wait behind the new snapshot for as long as its partition is quiet, and its item is withheld meanwhile. | `DebeziumRandomTest` |
-| 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turns a whole backlog of updates into dead letters that no replay mends. | [Case](../../testbed/open-bugs/connectors/aborted-transaction-taken-for-compaction/show.py) |
-| 2 | [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md) | In a child table without a key, an item whose mapped values keep changing is pending nearly all the time. A primary key avoids that. | `PostgresChildrenTest` |
-| 2 | [childs-link-to-ban-ends-with-its-item](childs-link-to-ban-ends-with-its-item.md) | A link to a banned parent does not bind an id's next item if a child that HTTP wrote holds it. | [Case](../../testbed/open-bugs/answers/childs-link-to-ban-ends-with-its-item/show.py) |
-| 2 | [complete-import-misses-recreated-item](complete-import-misses-recreated-item.md) | A complete import ends the gap, though the item whose creation was lost stays deleted. | [Case](../../testbed/open-bugs/connectors/complete-import-misses-recreated-item/show.py) |
-| 2 | [delete-drops-announced-embargo](delete-drops-announced-embargo.md) | A delete and a creation drop a time of `serve` that was announced and not yet read, so the new item is served. An announced takedown stays. | [Case](../../testbed/open-bugs/answers/delete-drops-announced-embargo/show.py) |
-| 2 | [forwarded-key-header-takes-down-other-item](forwarded-key-header-takes-down-other-item.md) | Under a forwarded header, the text key `8` was read as the Avro number 28. | [Case](../../testbed/open-bugs/assumed/forwarded-key-header-takes-down-other-item/show.py) |
-| 2 | [forwarded-schema-header-loses-tombstone](forwarded-schema-header-loses-tombstone.md) | A tombstone with forwarded schema headers deletes nothing. | [Case](../../testbed/open-bugs/assumed/forwarded-schema-header-loses-tombstone/show.py) |
-| 2 | [reads-go-back-by-outside-clocks](reads-go-back-by-outside-clocks.md) | Behind a snapshot a row can show an older change, if the database's clock is ahead of Kafka Connect's. | `DebeziumSnapshotsTest` |
-| 2 | [snapshot-at-reused-offsets-keeps-searches-closed](snapshot-at-reused-offsets-keeps-searches-closed.md) | After a partition loses a snapshot's end, the next snapshot is ignored and searches stay closed. | [Case](../../testbed/open-bugs/connectors/snapshot-at-reused-offsets-keeps-searches-closed/show.py) |
-| 2 | avro-times-misread-in-unions | Avro's dates and times lose their types inside a union of several branches, or a map. | [Case](../../testbed/open-bugs/inputs/avro-times-misread-in-unions/show.py) |
-| 2 | bulk-notices-delay-live-derivations | After a bulk job of announcements, live edits wait for all of its derivations, and are hidden meanwhile. | [Case](../../testbed/open-bugs/fetching/bulk-notices-delay-live-derivations/show.py) |
-| 2 | console-drops-repeated-filter-key | In the console, a filter that names a field twice loses its first condition. The API refuses it. | [Case](../../testbed/open-bugs/answers/console-drops-repeated-filter-key/show.py) |
-| 2 | deriver-gets-garbled-children | A service that derives from children gets lists that no longer line up, and their texts as one string. | [Case](../../testbed/open-bugs/fetching/deriver-gets-garbled-children/show.py) |
-| 2 | hot-item-is-never-searchable | An item that is announced more often than its lookup takes is never searchable. | [Case](../../testbed/open-bugs/fetching/hot-item-is-never-searchable/show.py) |
-| 2 | hot-items-starve-other-lookups | Each version of a hot item asks the primary anew, so other items wait for a replica that is 30 s behind. | [Case](../../testbed/open-bugs/fetching/hot-items-starve-other-lookups/show.py) |
-| 2 | reordered-inputs-are-swapped | Writing `from` in another order sends the service swapped inputs, and its wrong answers stay for good. | [Case](../../testbed/open-bugs/fetching/reordered-inputs-are-swapped/show.py) |
-| 2 | spacing-misses-one-letter-words | With `match: best`, `tshirt` does not find "t shirt", although `t shirt` finds "tshirt". | [Case](../../testbed/open-bugs/answers/spacing-misses-one-letter-words/show.py) |
-| 2 | switch-passes-live-backlog | `config switch` passes while thousands of items lack the new model's value, and they lose their vectors. | [Case](../../testbed/open-bugs/fetching/switch-passes-live-backlog/show.py) |
-| 2 | synonyms-missed-for-toys-and-wi-fi | `toys`, `keys` and `wi-fi` do not find the synonyms of `toy`, `key` and `wifi`. | [Case](../../testbed/open-bugs/inputs/synonyms-missed-for-toys-and-wi-fi/show.py) |
-| 2 | synonyms-missed-in-unspaced-queries | A Chinese or Japanese synonym works only if the viewer types a space beside it. | [Case](../../testbed/open-bugs/inputs/synonyms-missed-in-unspaced-queries/show.py) |
-| 3 | [burst-of-title-edits-delays-takedown](burst-of-title-edits-delays-takedown.md) | After a burst of title edits, a taken-down item is served for up to ten seconds. | [Case](../../testbed/open-bugs/record/burst-of-title-edits-delays-takedown/show.py) |
-| 3 | [lone-multi-search-refused](lone-multi-search-refused.md) | An idle node fails a lone `/v1/searches` every time. | [Case](../../testbed/open-bugs/answers/lone-multi-search-refused/show.py) |
-| 3 | [long-texts-on-new-nodes-are-late](long-texts-on-new-nodes-are-late.md) | New nodes acknowledge more texts of just under 4 KiB than they can serve in 5 s. | [Case](../../testbed/open-bugs/record/long-texts-on-new-nodes-are-late/show.py) |
-| 3 | [lost-builder-stops-searches](lost-builder-stops-searches.md) | A frozen builder stopped a first load's searches for 18 s. | [Case](../../testbed/open-bugs/record/lost-builder-stops-searches/show.py) |
-| 3 | [offline-partition-stops-the-others](offline-partition-stops-the-others.md) | A connector that starts while one partition has no leader reads none of the others. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-the-others/show.py) |
-| 3 | [restore-keys-fails-after-new-credentials](restore-keys-fails-after-new-credentials.md) | `restore --keys` fails with "this is the last admin key" once the credentials have been replaced. | [Case](../../testbed/open-bugs/operator/restore-keys-fails-after-new-credentials/show.py) |
-| 3 | [search-flood-on-new-connections](search-flood-on-new-connections.md) | In a flood over 8,000 new connections, a writer's new connection waits up to 16 s. | [Case](../../testbed/open-bugs/record/search-flood-on-new-connections/show.py) |
-| 3 | avro-field-named-payload-is-refused | Every Avro event is a dead letter if its fields are in a record named `payload`. | [Case](../../testbed/open-bugs/connectors/avro-field-named-payload-is-refused/show.py) |
-| 3 | bulk-job-takes-shared-primary | A bulk job of moderation's announcements takes a shared primary, and live title edits wait up to 20 s. | [Case](../../testbed/open-bugs/fetching/bulk-job-takes-shared-primary/show.py) |
-| 3 | bulk-notices-delay-live-lookups | Once a replica lags by half a second, live announcements queue among those of a bulk job. | [Case](../../testbed/open-bugs/fetching/bulk-notices-delay-live-lookups/show.py) |
-| 3 | connector-waits-behind-unknown-takedown | On a full shard, a throttled takedown of an unknown id holds up its source's other takedowns. | [Case](../../testbed/open-bugs/inputs/connector-waits-behind-unknown-takedown/show.py) |
-| 3 | console-misleads | After a restart, "Arrived" shows the restart's time. A key with curly quotes, or `%` in the address, is blamed on the node. The map is green while problems are listed. The id `..` cannot be explained. | [Case](../../testbed/open-bugs/answers/console-misleads/show.py) |
-| 3 | dense-or-small-nodes-are-late | After a start, full nodes and those of one core acknowledge more than they serve in 5 s. They should throttle; their speed is not this round's work. | None yet |
-| 3 | failing-multi-searches-raise-no-alert | `FreshetQueriesFailing` stays silent while every `/v1/searches` fails. | [Case](../../testbed/open-bugs/assumed/failing-multi-searches-raise-no-alert/show.py) |
-| 3 | hybrid-pages-may-not-fit | A search with words and a vector now skips vectors, which may bring back repeated or missed hits across pages. | [Case](../../testbed/open-bugs/answers/hybrid-pages-may-not-fit/show.py) |
-| 3 | init-makes-chinese-titles-unsearchable | `init` drafts Chinese and Japanese titles as keywords, so no search finds them. | [Case](../../testbed/open-bugs/inputs/init-makes-chinese-titles-unsearchable/show.py) |
-| 3 | lookups-late-in-overload | Under a lasting overload of long texts, acknowledged announcements took 16 s, and plain edits over 5 s. | [Case](../../testbed/open-bugs/fetching/lookups-late-in-overload/show.py) |
-| 3 | manual-contradicts-itself | Where two pages differ, the stronger promise stands, unless it is shown to be impossible. | None yet |
-| 3 | one-cut-two-answers | A search's own `now` is its gateway's clock, and a new `weight` changes unmarked answers at one cut. | [Case](../../testbed/open-bugs/answers/one-cut-two-answers/show.py) |
-| 3 | pardon-is-bulk-work | Lifting a ban runs as bulk work, and took 24 to 81 s. It should run as live work. | [Case](../../testbed/open-bugs/record/pardon-is-bulk-work/show.py) |
-| 3 | partial-fails-with-vector-id | A search with `partial` fails with 503 if `vector.id` names an item of the missing shard. | [Case](../../testbed/open-bugs/answers/partial-fails-with-vector-id/show.py) |
-| 3 | shard-without-replicas-raises-no-alert | `FreshetShardLeaderless` stays silent when all of a shard's staging nodes are down. | [Case](../../testbed/open-bugs/assumed/shard-without-replicas-raises-no-alert/show.py) |
-| 3 | slow-clock-serves-expired-items | With one node away and one slow clock, expired items are served, marked. | [Case](../../testbed/open-bugs/answers/slow-clock-serves-expired-items/show.py) |
-| 3 | split-turns-bulk-lookups-live | A split makes a bulk job's announcements live, so live ones wait for all that the new shard took over. | [Case](../../testbed/open-bugs/fetching/split-turns-bulk-lookups-live/show.py) |
+| 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update is still undone by its history row. | [Case](../../testbed/open-bugs/connectors/history-row-of-table-created-later/show.py) |
+| 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together end an unread embargo. | [Case](../../testbed/open-bugs/lookups/404-ends-deleted-items-unread-embargo/show.py) |
+| 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announce faster than its lookup answers is pending all the time. It remains of `hot-item-is-never-searchable`. | [Case](../../testbed/open-bugs/fetching/atomic-hot-item-stays-pending/show.py) |
+| 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
+| 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
+| 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
+| 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete has overtaken drops the ban, though it still names a banned parent. | [Case](../../testbed/open-bugs/core/late-line-of-deleted-item-drops-its-ban/show.py) |
+| 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
+| 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` can delete a living item. | [Case](../../testbed/open-bugs/connectors/purged-history-deletes-item-after-restore/show.py) |
+| 2 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | An item that was deleted and created again stayed missing, unmarked. | `DebeziumTrial` |
+| 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that is written while a switch's index is built may lose its derived value. It remains of `switch-passes-live-backlog`. | [Case](../../testbed/open-bugs/fetching/switch-ignores-edits-during-build/show.py) |
+| 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
+| 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
+| 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
+| 3 | [second-change-unmarks-old-weights](second-change-unmarks-old-weights.md) | A second change of configuration unmarks a thawed node's old weights. | [Case](../../testbed/open-bugs/core/second-change-unmarks-old-weights/show.py) |
 
 ## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
+| 2 | [mariadb-settings-lose-takedowns-unmarked](mariadb-settings-lose-takedowns-unmarked.md) | With `log_bin_compress`, a cascade or an XA transaction that is rolled back, the topic differs from the database, and no reply says so. |
 
 ## Fixed
 
@@ -67,7 +38,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [added-partition-revives-deleted-rows](added-partition-revives-deleted-rows.md) | On a Debezium topic that had been given more partitions, deleted rows were served for good. |
 | 1 | [added-topic-never-read](added-topic-never-read.md) | A topic that was added to a Kafka source was never read. |
 | 1 | [altered-child-table-loses-changes](altered-child-table-loses-changes.md) | After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays. |
+| 1 | [announced-delete-drops-announced-ban](announced-delete-drops-announced-ban.md) | A ban or a takedown that was announced and never read was lost when its row's delete followed, in every ordinary order of events. |
 | 1 | [announcement-swallows-ban](announcement-swallows-ban.md) | With `serve_stale`, a creator's ban that was followed at once by an announcement never reached its items. |
+| 1 | [audit-of-lagging-replica-revives-swept-item](audit-of-lagging-replica-revives-swept-item.md) | The audit brought back for good an item that a complete import had withdrawn. |
 | 1 | [background-audit-kills-idle-node](background-audit-kills-idle-node.md) | After a restart, the background audit ran an idle node with large items out of heap, at every start. |
 | 1 | [backup-after-move-cannot-be-restored](backup-after-move-cannot-be-restored.md) | A backup that was taken after a Debezium source's database had moved could not be restored. |
 | 1 | [backup-succeeds-on-missing-base](backup-succeeds-on-missing-base.md) | `backup` went on reporting success when a file that it builds on was gone. |
@@ -76,11 +49,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [bad-sector-never-heals](bad-sector-never-heals.md) | One unreadable sector in a store was never healed: each copy from a peer was abandoned, and the replica flapped every second. |
 | 1 | [ban-starved-by-later-parent-writes](ban-starved-by-later-parent-writes.md) | A ban did not reach a large creator's items for as long as the creator's row went on changing. |
 | 1 | [batch-of-adds-kills-all-nodes](batch-of-adds-kills-all-nodes.md) | One request of small `add` lines beside a 150 KB value ran every replica out of heap, again at each restart. |
+| 1 | [batch-upsert-closes-searches](batch-upsert-closes-searches.md) | One statement of MySQL or MariaDB that made the same change to a row twice closed all searches. |
 | 1 | [changed-id-leaves-old-item-served](changed-id-leaves-old-item-served.md) | With the id outside the key and no old rows, an update of the id left the old item served for good. |
 | 1 | [changes-end-first-read-early](changes-end-first-read-early.md) | If an incremental snapshot filled a topic of takedowns, streamed changes ended its first read early. Taken-down items were then served in unmarked replies. |
 | 1 | [child-keys-of-two-tables-collide](child-keys-of-two-tables-collide.md) | Children of two tables with equal keys overwrote each other, which lifted a block. |
 | 1 | [child-row-before-creation](child-row-before-creation.md) | Under a reused id, another table's row was dropped if it was written before the owner's, even in the same transaction. |
+| 1 | [children-are-dead-letters-during-upgrade](children-are-dead-letters-during-upgrade.md) | Every event of a Debezium child table became a dead letter, if its source had started on 0.6.0 before `upgrade finish`. |
 | 1 | [column-to-array-wedges](column-to-array-wedges.md) | Changing a column from text to text[] stopped the source for good. |
+| 1 | [compaction-closes-first-load](compaction-closes-first-load.md) | A new cluster with two Debezium sources of the owner on compacted topics never opened. No release had this. |
+| 1 | [complete-import-beside-debezium-ends-gap-unread](complete-import-beside-debezium-ends-gap-unread.md) | A complete import ended Debezium's gap though every row lost, and the lost takedown was served. An old export with high versions also lifted takedowns. |
 | 1 | [compressed-backlog-kills-every-node](compressed-backlog-kills-every-node.md) | A backlog of large, well compressed Kafka events exhausted the heap of one node after another. |
 | 1 | [connector-stays-on-node-with-bad-disk](connector-stays-on-node-with-bad-disk.md) | One full or hanging disk stopped a whole PostgreSQL source, and its takedowns. |
 | 1 | [copy-needs-room-for-two-stores](copy-needs-room-for-two-stores.md) | A node whose disk was half full never caught up after a restart: each copy filled the disk, was thrown away, and began again. |
@@ -120,6 +97,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [failed-merge-keeps-disk-full](failed-merge-keeps-disk-full.md) | A merge filled the disk and left its files, so no write or takedown passed again. |
 | 1 | [failing-log-looks-healthy](failing-log-looks-healthy.md) | A node whose every fsync failed counted as a sound voter: `status` was healthy, and the next orderly restart stopped all writes. |
 | 1 | [fan-out-ignores-room](fan-out-ignores-room.md) | The copies of parents reached their items with no check of room, so 100 acknowledged lines ran a node out of heap, again after a restart. |
+| 1 | [fast-clock-takes-the-time-when-a-node-dies](fast-clock-takes-the-time-when-a-node-dies.md) | With one node away, one clock a little behind and one a day ahead, the cluster's time jumped a day for good, and embargoed items were served. No release had this. |
 | 1 | [feed-notices-out-of-order](feed-notices-out-of-order.md) | After a scan the feed gave an item's notices out of order, and across a split a deleted item could end on an older put. |
 | 1 | [field-named-deleted-lifts-takedown](field-named-deleted-lifts-takedown.md) | In flat events, a field named `deleted` was taken for the delete flag, so a takedown emptied its group. |
 | 1 | [filtered-blocking-snapshot-withdraws-live-rows](filtered-blocking-snapshot-withdraws-live-rows.md) | A filtered blocking snapshot that came before any streamed commit was taken for whole, and the rows outside its filter were withdrawn. |
@@ -131,6 +109,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [former-prefix-offset-ends-first-read](former-prefix-offset-ends-first-read.md) | An offset that a deleted connector had left ended a first read. |
 | 1 | [full-disk-deletes-search-index](full-disk-deletes-search-index.md) | A full disk made a search replica delete its sound index, so a node with the only copy stopped serving reads. |
 | 1 | [harmless-debt-lifts-far-ban](harmless-debt-lifts-far-ban.md) | Editing and then deleting a creator served the videos of her banned network. |
+| 1 | [history-row-undoes-takedown-on-mariadb](history-row-undoes-takedown-on-mariadb.md) | In a system-versioned table of MariaDB, an update was undone by its history row. |
 | 1 | [hung-disk-keeps-leading](hung-disk-keeps-leading.md) | A leader whose disk hung kept its leadership and refused every write, while `status` said healthy. |
 | 1 | [import-without-column-lifts-takedown](import-without-column-lifts-takedown.md) | An import whose file lacked a column cleared that field, lifted takedowns, and exited 0. |
 | 1 | [inferred-absence-lifts-ban](inferred-absence-lifts-ban.md) | A lookup's "not found", or a truncation, for the group with the link lifted the creator's ban. |
@@ -150,8 +129,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [large-parent-wedges-shard](large-parent-wedges-shard.md) | A parent of 17 KB with 512 new items stopped all writes to the shard, takedowns too, and the items never got their parent. |
 | 1 | [large-rewrite-of-owner-drops-other-groups](large-rewrite-of-owner-drops-other-groups.md) | A transaction that deleted and inserted 60,000 rows erased the other groups of most. |
 | 1 | [late-value-of-deleted-parent-lifts-far-ban](late-value-of-deleted-parent-lifts-far-ban.md) | A late event or an older export of a deleted creator served the videos of her banned network. |
+| 1 | [later-item-is-served-until-its-lookup-answers](later-item-is-served-until-its-lookup-answers.md) | After a lookup had made up for a gap, a new item was served until the lookup was asked about it. |
 | 1 | [lookup-reload-misses-takedowns-of-later-items](lookup-reload-misses-takedowns-of-later-items.md) | A lookup's reload ended a gap without asking about items that were still in a backlog. |
 | 1 | [lossless-mysql-failover-closes-searches](lossless-mysql-failover-closes-searches.md) | A failover of MySQL that lost nothing closed all searches, and one that lost changes could open no gap. |
+| 1 | [lossy-mariadb-failover-opens-no-gap](lossy-mariadb-failover-opens-no-gap.md) | A failover of MariaDB that had lost a transaction opened no gap, so a taken-down item was served unmarked. |
 | 1 | [lost-tail-drops-later-deletes](lost-tail-drops-later-deletes.md) | After a broker had lost the end of a partition, deletes at the offsets that it used again were dropped in silence. Release 0.3.0 did not have this. |
 | 1 | [marks-stall-shard](marks-stall-shard.md) | One legal text with a long run of combining marks stopped its shard's index for minutes, takedowns included. |
 | 1 | [move-of-reused-id-drops-other-groups](move-of-reused-id-drops-other-groups.md) | An item whose id had been used before lost its other groups in a move, if the insert was read first. |
@@ -175,6 +156,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [patch-outgrows-limits](patch-outgrows-limits.md) | `patch` grew a group past every size limit, until the nodes ran out of heap. |
 | 1 | [pooled-lookups-swap-answers](pooled-lookups-swap-answers.md) | Behind PgBouncer in transaction mode one SQL lookup got another's rows, so blocked items were served. |
 | 1 | [protobuf-entries-change-shape-and-lift-takedown](protobuf-entries-change-shape-and-lift-takedown.md) | The first fix for Protobuf lists of entries turned an object into an array, so a path into it emptied and lifted a takedown. |
+| 1 | [read-that-an-earlier-release-noted-is-believed](read-that-an-earlier-release-noted-is-believed.md) | A topic of takedowns that 0.5.0 had wrongly taken for read stayed so after an upgrade or a restore. |
 | 1 | [rederive-resume-skips-items](rederive-resume-skips-items.md) | A restart during a new derivation skipped a random part of the shard, for good and in silence. |
 | 1 | [refused-atomic-write-lands-later](refused-atomic-write-lands-later.md) | An atomic write that was answered `conflict` was half applied later, and lifted takedowns. |
 | 1 | [reinsert-loses-groups](reinsert-loses-groups.md) | A row that was inserted under a deleted id lost every group that is listed before the owner. |
@@ -186,6 +168,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [replace-serves-taken-down-content](replace-serves-taken-down-content.md) | Replacing a taken-down item by `DELETE` and `INSERT` in one transaction, with its takedown removed, served the old content for a moment. |
 | 1 | [replay-drops-deletes](replay-drops-deletes.md) | After a mended path, `dead-letters replay` threw deletes away, and the deleted rows were served for good. |
 | 1 | [replay-runs-out-of-heap](replay-runs-out-of-heap.md) | After a crash, replaying a small log ran every node out of heap at each start, and so did catching up after an orderly stop. |
+| 1 | [replayed-copy-pays-later-takedowns-debt](replayed-copy-pays-later-takedowns-debt.md) | After a crash of Connect, a replay of dead letters served an older letter and dropped a later takedown. |
 | 1 | [replayed-tombstone-kills-newer-item](replayed-tombstone-kills-newer-item.md) | Replaying an old tombstone's dead letter deleted the newer item under that id. |
 | 1 | [required-row-gone-still-served](required-row-gone-still-served.md) | A required group whose row was gone counted as having a value, so items with no approval were served. Also found as `required-link-serves-without-parent`. |
 | 1 | [resent-announcement-hides-new-life](resent-announcement-hides-new-life.md) | A resent announcement of an earlier life hid the new item for good. |
@@ -206,6 +189,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [rollback-from-postgres-drops-kafka-events](rollback-from-postgres-drops-kafka-events.md) | After a group had been filled from PostgreSQL, its topic's events were dropped in silence. |
 | 1 | [rollback-loses-ban-in-fan-out](rollback-loses-ban-in-fan-out.md) | A ban that was still spreading when its linked group was removed was lost for good after `config rollback`. |
 | 1 | [rollback-of-derived-group-opens-key-filter](rollback-of-derived-group-opens-key-filter.md) | After the rollback of a removed derived group, a key's negated filter passed every item that was not derived again yet. |
+| 1 | [rollback-of-field-closes-searches](rollback-of-field-closes-searches.md) | The rollback of a plain field closed all searches, if its topic was both compacted and aged. No release had this. |
 | 1 | [rollback-of-field-loses-debezium-takedown](rollback-of-field-loses-debezium-takedown.md) | After a field's rollback, Debezium's takedown was a dead letter that could not be replayed, and the old value was served. |
 | 1 | [rollback-of-linked-group-crashes-cluster](rollback-of-linked-group-crashes-cluster.md) | `config rollback` of a removed linked group stopped the nodes, and they stopped again at every start. |
 | 1 | [second-citext-table-lifts-takedowns](second-citext-table-lifts-takedowns.md) | Mapping a second table with a `citext` id renamed every item, which lifted takedowns and lost the values of other writers. |
@@ -229,7 +213,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [two-sources-one-consumer-group](two-sources-one-consumer-group.md) | Two Kafka sources with one topic and one `group.id` each got half the events. |
 | 1 | [unmapped-blob-kills-nodes](unmapped-blob-kills-nodes.md) | One row with a large value in a column that was not even mapped took the cluster down, again after each restart. |
 | 1 | [update-in-added-child-table-lifts-other-tables-block](update-in-added-child-table-lifts-other-tables-block.md) | An update in a child table that was added later overwrote another table's block. |
+| 1 | [upgrade-keeps-deleted-children-of-second-table](upgrade-keeps-deleted-children-of-second-table.md) | After an upgrade, one of two child tables of a group no longer found its stored rows, if their key columns had different names. No release had this. |
+| 1 | [upgrade-makes-debezium-children-letters](upgrade-makes-debezium-children-letters.md) | On a node that had started before `upgrade finish`, every change of a Debezium child table became a dead letter. No release had this. |
 | 1 | [upgrade-reinserted-takedown-lost](upgrade-reinserted-takedown-lost.md) | A row that was deleted under 0.3.0, and inserted again as a takedown after the upgrade, was dropped in silence. |
+| 1 | [waiting-truncate-keeps-rows-on-mariadb](waiting-truncate-keeps-rows-on-mariadb.md) | On MariaDB, a `TRUNCATE` that had waited for a lock left the rows served that were changed meanwhile. |
 | 1 | [wide-bans-spend-takedown-reserve](wide-bans-spend-takedown-reserve.md) | On a node that was short of heap, bans of parents with many values used up the reserve for takedowns, so their items stayed served and other takedowns were `throttled`. |
 | 1 | [woken-node-discards-later-dead-letters](woken-node-discards-later-dead-letters.md) | A woken node's copy of `discard --all` removed a later letter, which was a takedown. |
 | 1 | [woken-node-replays-old-config-apply](woken-node-replays-old-config-apply.md) | A node that woke from a pause applied an old configuration over newer ones. |
@@ -237,6 +224,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 1 | [writers-given-up-patch-lifts-later-takedown](writers-given-up-patch-lifts-later-takedown.md) | A patch that a Java writer had given up landed after that writer's later takedown, and lifted it. |
+| 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turned a whole backlog of updates into dead letters that no replay mended. |
 | 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
 | 2 | [added-field-stays-empty-behind-placeholder](added-field-stays-empty-behind-placeholder.md) | A field that was added for a large column stayed empty through later updates of its row. |
 | 2 | [adding-a-field-hides-kafka-items](adding-a-field-hides-kafka-items.md) | Adding a field to a group that Kafka fills turned good events into dead letters, and hid their items. |
@@ -251,9 +239,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
 | 2 | [as-new-serves-row-that-failover-lost](as-new-serves-row-that-failover-lost.md) | After a failover and `replay --as-new`, an item was served with an approval that the database lacked. |
+| 2 | [atomic-line-before-delete-lands-on-next-item](atomic-line-before-delete-lands-on-next-item.md) | An atomic write's lines before its delete landed on the next item, if that delete had already come by itself. No release had this. |
+| 2 | [atomic-write-parts-at-a-tombstone](atomic-write-parts-at-a-tombstone.md) | On a deleted id, a wrong `expect` was answered `deleted` and guarded nothing. A line that stood before its item's creation was lost, and its resend made the whole write `invalid`. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [audit-of-lagging-replica-hides-new-life](audit-of-lagging-replica-hides-new-life.md) | The audit took an earlier life's row for a missed change, and hid a sound item. |
+| 2 | [audit-passes-lookup-rows-it-cannot-compare](audit-passes-lookup-rows-it-cannot-compare.md) | `audit --sources` passed while a SQL lookup held takedowns that were served. |
 | 2 | [audit-repair-tears-a-transaction](audit-repair-tears-a-transaction.md) | While the audit repaired an item's children, a child's delete could show before the rest of its transaction. |
+| 2 | [avro-times-misread-in-unions](avro-times-misread-in-unions.md) | Avro's dates and times lost their types inside a union of several branches, or a map. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
 | 2 | [base64-decimal-read-as-digits](base64-decimal-read-as-digits.md) | Without schemas, a negative decimal of Debezium's whose base64 was all digits was read as that number. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
@@ -262,33 +254,42 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [bracketed-keyword-changes-unannounced](bracketed-keyword-changes-unannounced.md) | CSV keywords such as `[2024]`, which 0.3.0 stored as written, became lists or bad rows even with `--list-separator ''`, and no upgrade step said so. |
 | 2 | [bracketed-string-becomes-list](bracketed-string-becomes-list.md) | Under `--list-separator ,`, the string `[1923]` among bare keywords of JSON Lines or Parquet became the list of `1923`. |
 | 2 | [bulk-child-beats-live-block](bulk-child-beats-live-block.md) | A bulk line of children won a tie with a live block. |
+| 2 | [bulk-notices-delay-live-derivations](bulk-notices-delay-live-derivations.md) | After a bulk job of announcements, live edits waited for all its derivations. |
 | 2 | [bulk-update-empties-index](bulk-update-empties-index.md) | One UPDATE of a whole table with a generated column took 99% of the items out of search. |
 | 2 | [busy-children-stay-pending](busy-children-stay-pending.md) | A busy item's children stayed pending if they had a generated column or no key. |
 | 2 | [busy-children-that-can-hide-stay-hidden](busy-children-that-can-hide-stay-hidden.md) | Busy children with a generated column still turned pending if their group had a `hide_when`. |
+| 2 | [busy-keyless-children-stay-pending](busy-keyless-children-stay-pending.md) | In a child table without a key, an item whose mapped values kept changing was pending nearly all the time. So was one whose child has a generated column, and was changed in savepoints. |
 | 2 | [busy-mysql-connection-keeps-delete-waiting](busy-mysql-connection-keeps-delete-waiting.md) | Without GTIDs, a busy connection kept its delete waiting, and its partition's offset with it. |
 | 2 | [bytea-output-renames-items](bytea-output-renames-items.md) | A change of the server's `bytea_output` gave every item another id, so deletes were missed and takedowns lifted. |
 | 2 | [catch-up-waits-on-a-cut-link](catch-up-waits-on-a-cut-link.md) | With one assembler, a catch-up that went into a freshly cut link kept its shard's changes from becoming searchable until its timeout of 15 s. |
 | 2 | [change-of-network-passes-takedowns](change-of-network-passes-takedowns.md) | A creator's move out of a banned network overtook the takedowns that came before it. |
+| 2 | [change-waits-behind-snapshot-after-move](change-waits-behind-snapshot-after-move.md) | After a MySQL database moved, a change could wait behind the new snapshot for as long as its partition was quiet, and its item was withheld meanwhile. |
 | 2 | [children-answered-deleted-land-on-new-item](children-answered-deleted-land-on-new-item.md) | Children that were answered `deleted` landed on the id's next item when they were sent again. |
 | 2 | [children-cannot-be-corrected](children-cannot-be-corrected.md) | A mistyped version of children could not be corrected, so all later blocks were dropped. |
 | 2 | [children-cannot-name-a-life](children-cannot-name-a-life.md) | A line of children refused the `life` that the manual allows. |
 | 2 | [children-not-in-order-of-keys](children-not-in-order-of-keys.md) | Children with uuid, decimal, time or negative keys were out of order, so a link took the wrong parent. |
+| 2 | [children-of-former-table-beat-topic](children-of-former-table-beat-topic.md) | After a group of children had moved from PostgreSQL to a topic, its events lost in silence to the connector's versions. |
+| 2 | [childs-link-to-ban-ends-with-its-item](childs-link-to-ban-ends-with-its-item.md) | A link to a banned parent does not bind an id's next item if a child that HTTP wrote holds it. |
 | 2 | [cli-without-locale-garbles-words](cli-without-locale-garbles-words.md) | With no LANG, the command garbled non-ASCII arguments and answered for other words. |
 | 2 | [client-starves-common-pool](client-starves-common-pool.md) | If every worker of Java's common pool called the Java client, as in a parallel stream, none got its answer, and each call waited for its timeout. |
 | 2 | [column-pages-double-together](column-pages-double-together.md) | When items all over the catalog gained values, the index's pages doubled at once and spent the reserve, so every takedown that added a value was `throttled`. |
 | 2 | [compacted-delete-in-added-partition-is-lost](compacted-delete-in-added-partition-is-lost.md) | After a compacted topic had grown, a lone tombstone in a new partition deleted nothing. |
+| 2 | [compacted-deletes-only-mark-replies](compacted-deletes-only-mark-replies.md) | In a topic that also drops old events, items whose deletes were compacted away stayed served behind a dead letter. Removing a source ended the mark of any such question. |
 | 2 | [compacted-reinsert-keeps-old-groups](compacted-reinsert-keeps-old-groups.md) | If compaction takes an item's unread delete, and leaves the next insert or an update with a higher version, the new item keeps the old one's other groups. |
 | 2 | [compacted-snapshot-marker-stops-the-sweep](compacted-snapshot-marker-stops-the-sweep.md) | A snapshot whose first row compaction had taken was neither swept nor named. |
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
 | 2 | [complete-children-drop-block-of-same-version](complete-children-drop-block-of-same-version.md) | A complete line dropped a block of its own version, in one order only. |
+| 2 | [complete-import-loses-tie-and-ends-gap](complete-import-loses-tie-and-ends-gap.md) | A complete import's takedown lost a tie with the stream, and the gap ended all the same. |
+| 2 | [complete-import-misses-recreated-item](complete-import-misses-recreated-item.md) | A complete import ended the gap, though the item whose creation was lost stayed deleted. |
 | 2 | [complete-with-life-leaves-swept-rows-hidden](complete-with-life-leaves-swept-rows-hidden.md) | With `--life-column` or `--correct`, a whole export did not bring swept rows back. |
 | 2 | [complete-with-wrong-ids-withdraws-all-unasked](complete-with-wrong-ids-withdraws-all-unasked.md) | A file with misspelt ids withdrew its whole group without a question. |
 | 2 | [compressed-row-outlives-its-item](compressed-row-outlives-its-item.md) | Another table's row from a compressed transaction that deletes its item went to the id's next item. |
 | 2 | [compressed-transaction-loses-change](compressed-transaction-loses-change.md) | Of two changes of one row in a compressed MySQL transaction, the later could be dropped in silence. |
 | 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, a row's change could be lost without a gap, as when the source restarted in the middle of its transaction. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
+| 2 | [console-drops-repeated-filter-key](console-drops-repeated-filter-key.md) | In the console, a filter that named a field twice lost its first condition. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
 | 2 | [copy-outrun-by-writes](copy-outrun-by-writes.md) | A copy of a store started again and again if the writes made meanwhile outgrew the entries that its leader kept. |
@@ -320,10 +321,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [debezium-unwrap-serves-placeholder](debezium-unwrap-serves-placeholder.md) | Behind Debezium's unwrap transform, its placeholder was served as text, and dates were in 1970. |
 | 2 | [decomposed-query-first-letter](decomposed-query-first-letter.md) | A query in half-width katakana, or in decomposed Japanese or Korean, was searched as its first character alone. |
 | 2 | [deep-keyword-sort-kills-all-nodes](deep-keyword-sort-kills-all-nodes.md) | Three legal searches, sorted by a long keyword at a deep offset, killed all three nodes. |
+| 2 | [delete-drops-announced-embargo](delete-drops-announced-embargo.md) | A delete and a creation drop a time of `serve` that was announced and not yet read, so the new item is served. An announced takedown stays. |
 | 2 | [delete-of-old-row-without-id-stays-served](delete-of-old-row-without-id-stays-served.md) | With the id outside the key, the delete of a row that was older than the retention left its item served. |
+| 2 | [delete-of-row-with-null-id-closes-searches](delete-of-row-with-null-id-closes-searches.md) | With the id outside the key, the delete of a row whose id was NULL closed searches. |
 | 2 | [delete-with-empty-id-leaves-item-served](delete-with-empty-id-leaves-item-served.md) | If the id was a text or nullable column outside the table's key, a delete was never looked for by its key, and the item stayed served. |
 | 2 | [delete-without-life-spares-waiting-row](delete-without-life-spares-waiting-row.md) | If another table's row waited for its item's life, PostgreSQL's delete of that row was lost, and the new item showed the row for good. |
 | 2 | [delta-added-column-cannot-be-imported](delta-added-column-cannot-be-imported.md) | A Delta table or folder that had gained a column was refused, and the flag that the refusal advised erased that column in all files, which lifted takedowns. |
+| 2 | [deriver-gets-garbled-children](deriver-gets-garbled-children.md) | A service got children's lists without their nulls, and their texts as one string. |
 | 2 | [deriver-gets-input-of-old-type](deriver-gets-input-of-old-type.md) | A derived group that was added after its input changed type was computed from values of the old type. |
 | 2 | [discard-all-unmarks-lost-deletes](discard-all-unmarks-lost-deletes.md) | `discard --all` answered a sweep's unseen question. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
@@ -335,6 +339,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [drain-of-last-lookup-node](drain-of-last-lookup-node.md) | The last node that made lookups could be drained, and announced items then stayed hidden. |
 | 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
+| 2 | [earlier-sweep-beats-later-fenced-takedown](earlier-sweep-beats-later-fenced-takedown.md) | An earlier complete import's sweep made a later export's takedown lose. |
 | 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
 | 2 | [early-placeholder-dropped-without-letter](early-placeholder-dropped-without-letter.md) | Debezium's update with a placeholder was dropped with no letter, if it was made after its item's delete and read before the id's next creation. |
 | 2 | [early-row-notice-goes-back](early-row-notice-goes-back.md) | The feed's versions went back for a row that came before its item. |
@@ -345,6 +350,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [erasure-breaks-long-backup](erasure-breaks-long-backup.md) | A backup failed if erasure had passed a shard that it then read for five more minutes. |
 | 2 | [erasure-misses-a-lost-index](erasure-misses-a-lost-index.md) | A node that lost a search replica, and was killed before it had deleted the files, kept them for good. `freshet erase` then confirmed an erasure although the value was still on that disk. |
 | 2 | [erasure-takes-room-for-items](erasure-takes-room-for-items.md) | The copy of an index took memory that the node lacked, and edits were refused meanwhile. |
+| 2 | [erasure-waits-for-unused-table](erasure-waits-for-unused-table.md) | An erasure never ended on a quiet shard, and said only that a node was writing its store anew. |
 | 2 | [event-before-creation-is-dropped](event-before-creation-is-dropped.md) | Another group's Kafka event was dropped if it was read before its id was created again. |
 | 2 | [examined-table-renamed-keeps-truncated-rows](examined-table-renamed-keeps-truncated-rows.md) | If a table shares a Kafka topic with one that is truncated, then gets that one's name and is truncated too, the rows that it got before the first truncation stay served until an operator acts on a dead letter. |
 | 2 | [expect-duplicate-names-anothers-version](expect-duplicate-names-anothers-version.md) | A resent `expect` was answered with another writer's version, so the next `expect` overwrote that writer unseen. |
@@ -354,19 +360,25 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [feed-parents-exhaust-heap](feed-parents-exhaust-heap.md) | Readers of `/v1/feed/records` ran a node out of heap when small items were linked to many large parents. |
 | 2 | [feed-records-show-banned-creators-items-visible](feed-records-show-banned-creators-items-visible.md) | `/v1/feed/records` called a banned creator's items `visible` after the ban was acknowledged. |
 | 2 | [filter-cuts-vector-recall](filter-cuts-vector-recall.md) | Vector recall fell to 39% under a filter that rejects the target's own cluster, and to 32% for a target unlike the stored vectors. |
+| 2 | [finish-passes-while-connect-is-away](finish-passes-while-connect-is-away.md) | `upgrade finish` passed while Kafka Connect was away, and searches closed when it returned. |
 | 2 | [follower-stuck-after-copy](follower-stuck-after-copy.md) | After a long copy of the store, a leader could stop sending entries to that follower, until the leader changed. |
 | 2 | [fork-below-commit-unseen](fork-below-commit-unseen.md) | After a wrong `vouch`, a leader could count a follower of the other history towards its majority, and no check fired. |
 | 2 | [fork-remedy-leaves-cluster-dead](fork-remedy-leaves-cluster-dead.md) | After "has forked" on three nodes, the surviving history was down for good, and the manual's remedy could not work. |
+| 2 | [forwarded-key-header-takes-down-other-item](forwarded-key-header-takes-down-other-item.md) | Under a forwarded header, the text key `8` was read as the Avro number 28. |
 | 2 | [forwarded-schema-header-loses-json-takedown](forwarded-schema-header-loses-json-takedown.md) | A JSON takedown was refused for the schema headers that a stream job had passed on. |
+| 2 | [forwarded-schema-header-loses-tombstone](forwarded-schema-header-loses-tombstone.md) | A tombstone with forwarded schema headers deleted nothing. |
 | 2 | [frozen-leader-stops-searches-ten-seconds](frozen-leader-stops-searches-ten-seconds.md) | One frozen node stopped all searches for ten seconds. |
 | 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
 | 2 | [generated-text-from-under-takedown](generated-text-from-under-takedown.md) | If a generated field came from a column that is not mapped, an edit took that field from a later row, so text written under another table's takedown was served until the stream reached the takedown. |
 | 2 | [gzip-damaged-member-ends-import](gzip-damaged-member-ends-import.md) | One damaged bit between the members of a gzip file ended the import there, with exit 0. |
+| 2 | [heap-shares-exceed-the-heap](heap-shares-exceed-the-heap.md) | The bounds on what a node holds added up to more than its heap. |
 | 2 | [held-delete-lets-hidden-item-flash](held-delete-lets-hidden-item-flash.md) | A transaction that deleted a taken-down item and then changed its verdict, or deleted a required row and then inserted its item, served the item for a moment. |
 | 2 | [hidden-row-flashes](hidden-row-flashes.md) | A row that was inserted as hidden was served for a moment, if its table fed the hiding group apart from the owner. |
 | 2 | [hidden-uploads-bypass-throttling](hidden-uploads-bypass-throttling.md) | Writes that matched a `hide_when` were never throttled, so a flood of drafts shut every other source out of a shard. |
 | 2 | [hiding-key-moves-out-of-fields](hiding-key-moves-out-of-fields.md) | An event whose `hide_when` key had moved out of `fields` lifted a takedown, with no letter. |
 | 2 | [highlight-page-never-answers](highlight-page-never-answers.md) | A page of highlights that was slow to make started over until its timeout, while writes went on. |
+| 2 | [hot-item-is-never-searchable](hot-item-is-never-searchable.md) | An item that was announced faster than its lookup answered was pending all the time. |
+| 2 | [hot-items-starve-other-lookups](hot-items-starve-other-lookups.md) | Fifty hot items took the primary's whole budget. |
 | 2 | [hybrid-offset-pages](hybrid-offset-pages.md) | `offset` pages of words with a vector could repeat or skip an item. |
 | 2 | [hybrid-symbol-query-empty](hybrid-symbol-query-empty.md) | A search by words and a vector gave nothing, or 400, when the typed text had no word. |
 | 2 | [icu-citext-audit-withdraws-live-items](icu-citext-audit-withdraws-live-items.md) | In an ICU database, the audit withdrew a live item whose `citext` id had an `İ`. |
@@ -388,6 +400,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [joined-csv-header-in-other-case](joined-csv-header-in-other-case.md) | In joined CSV files, a later header that shared only the id's name, and spelt it `ID` or moved it, was stored as a row, and its rows lifted takedowns. |
 | 2 | [joined-csv-other-header-lifts-takedown](joined-csv-other-header-lifts-takedown.md) | In joined CSV files, a later header that shared only `id` with the first was stored as a row, and its rows were read under the first header's columns. |
 | 2 | [jsonl-null-takes-other-keys-value](jsonl-null-takes-other-keys-value.md) | In JSON Lines, a `null` field was imported with the value of another key that differs only in punctuation. |
+| 2 | [jsonl-renamed-key-lifts-takedown](jsonl-renamed-key-lifts-takedown.md) | A JSON line whose hiding key was renamed lifted its item's takedown, and the import ended well. |
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
 | 2 | [kafka-sweep-skips-tombstones](kafka-sweep-skips-tombstones.md) | If compaction took the delete of a deleted item's approval, the sweep left it on the tombstone, and the id's next item was served as approved. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
@@ -412,14 +425,17 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
 | 2 | [late-key-schema-loses-delete](late-key-schema-loses-delete.md) | A tombstone was set aside if the registry was two seconds late with its key's schema. |
+| 2 | [late-older-export-revives-swept-item](late-older-export-revives-swept-item.md) | A retried older export brought back what a newer complete import had withdrawn. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, if a split had moved the parent meanwhile. |
 | 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them could stay hidden after it shrank. |
+| 2 | [lifted-takedown-hides-next-life-after-snapshot](lifted-takedown-hides-next-life-after-snapshot.md) | An item stayed hidden for good by its predecessor's takedown, though the database had deleted that row. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
+| 2 | [lone-atomic-line-is-not-remembered](lone-atomic-line-is-not-remembered.md) | The refusal of an item's only line in an atomic write was not remembered, so a late copy could apply. |
 | 2 | [lone-tombstone-spares-snapshots-item](lone-tombstone-spares-snapshots-item.md) | If a snapshot had brought an id's new item, and compaction then took that item's delete, the item stayed served for good. |
 | 2 | [long-key-of-dotted-topic-deletes-other-item](long-key-of-dotted-topic-deletes-other-item.md) | The subject `videos-key` counted as proof for the topic `search.videos`. |
 | 2 | [long-key-read-as-avro-deletes-other-item](long-key-read-as-avro-deletes-other-item.md) | A plain 8-byte key was taken for Avro, and its tombstone deleted another item. |
@@ -430,6 +446,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [lookup-still-lifts-imported-takedown](lookup-still-lifts-imported-takedown.md) | A lookup's `deleted` reply at the stored version lifted an imported takedown. |
 | 2 | [loosening-change-reveals-without-yes](loosening-change-reveals-without-yes.md) | A loosening change of configuration revealed, with no yes, an item that was hidden during its build. |
 | 2 | [lossy-debezium-settings-pass](lossy-debezium-settings-pass.md) | A running source never looked for the settings that lose truncations and NULLs. |
+| 2 | [lost-commit-hides-lost-events](lost-commit-hides-lost-events.md) | A broker that lost a partition's end together with the group's last commit, while the connector was down, left no gap. |
 | 2 | [lost-delete-keeps-other-writers-value](lost-delete-keeps-other-writers-value.md) | If Debezium lost an item's delete and the id was used again, the new item showed the values that other writers had given the old one, in unmarked replies. |
 | 2 | [machine-lost-at-founding](machine-lost-at-founding.md) | A machine that was lost during the first placement left its shards unstarted. |
 | 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
@@ -437,19 +454,24 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
 | 2 | [mass-ban-takes-later-verdict](mass-ban-takes-later-verdict.md) | A takedown of many items by a generated column was staged with the verdict of its later release, so text from under it was served for a moment. |
 | 2 | [mass-update-then-delete-bans-items](mass-update-then-delete-bans-items.md) | If over 20,000 parents with a generated column were updated and then deleted, or the connector restarted in between, their items stayed hidden, though none was banned. |
+| 2 | [merge-exhausts-small-heap](merge-exhausts-small-heap.md) | A node with a small heap and millions of small items ran out of heap before it throttled. |
 | 2 | [merged-source-respells-ids](merged-source-respells-ids.md) | If a PostgreSQL source that had run before took over the tables of another, as in a merge or the rollback of a rename, their `citext` ids were respelled with no question asked, which lifted takedowns. |
 | 2 | [missing-topic-counts-as-read](missing-topic-counts-as-read.md) | A misspelt topic of takedowns counted as read. |
 | 2 | [missing-topic-stalls-truncation](missing-topic-stalls-truncation.md) | While one of a source's topics was missing, a truncation in another was not carried out, and its rows stayed served. |
 | 2 | [mistyped-owner-life-cannot-be-mended](mistyped-owner-life-cannot-be-mended.md) | After one mistyped life in the owner, every edit and the delete were dropped. |
+| 2 | [mixed-cluster-confirms-erasure-early](mixed-cluster-confirms-erasure-early.md) | While a node of 0.5.0 led the control group, a node of 0.6.0 confirmed an erasure whose values were still in removed groups. |
 | 2 | [monitor-key-sees-hidden-values](monitor-key-sees-hidden-values.md) | `GET /v1/config/change` showed a `monitor` key the ids and values of items that did not convert, hidden ones included. |
+| 2 | [moved-child-takes-truncated-childs-value](moved-child-takes-truncated-childs-value.md) | A child that moved to another item got the long value of a truncated child with the same key, and kept it. |
 | 2 | [multi-search-flood-fails-gets](multi-search-flood-fails-gets.md) | 48 clients of `/v1/searches` made a healthy node fail a fifth of its gets. |
 | 2 | [mysql-snapshot-json-spacing-withholds-rows](mysql-snapshot-json-spacing-withholds-rows.md) | A snapshot of unchanged MySQL rows with a JSON column made them pending. |
 | 2 | [naming-a-life-unmarks-old-items-values](naming-a-life-unmarks-old-items-values.md) | Naming a life ended the gap, and left the old item's values on the new one. |
 | 2 | [network-change-hides-videos-unmarked](network-change-hides-videos-unmarked.md) | After a large creator changed networks, unmarked replies lacked many of her videos. |
 | 2 | [new-backup-command-hides-points-from-old-cluster](new-backup-command-hides-points-from-old-cluster.md) | When this release's `backup` copied a cluster of 0.3.0, that release's `restore` saw only the first point, and after `--keep-days` none. |
+| 2 | [new-child-key-after-upgrade-keeps-deleted-children](new-child-key-after-upgrade-keeps-deleted-children.md) | In an upgraded cluster, a child table's new primary key still left deleted children served. |
 | 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
 | 2 | [new-life-loses-to-old-takedown](new-life-loses-to-old-takedown.md) | If a group that can hide starts its versions again for each life, a new item's harmless value loses to the old item's takedown, and does not return when that is lifted. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |
+| 2 | [new-linked-group-serves-embargoed-items-unmarked](new-linked-group-serves-embargoed-items-unmarked.md) | A time of `serve` that was given to a linked group during its backfill hid only the items that the backfill had reached. |
 | 2 | [new-primary-key-keeps-deleted-children](new-primary-key-keeps-deleted-children.md) | After a child table got another primary key, deleted children stayed and updated ones doubled. |
 | 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
 | 2 | [new-takedown-table-unmarked](new-takedown-table-unmarked.md) | For some seconds after a table was added to a source, replies did not name it. |
@@ -462,6 +484,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [old-export-fills-new-item](old-export-fills-new-item.md) | An old export put a deleted item's value on the new item, below a version that had been served. |
 | 2 | [old-spelling-hides-nothing](old-spelling-hides-nothing.md) | After an upgrade from 0.4.0, takedowns in padded, caseless, `SET` or JSON columns were not in force until a snapshot. |
 | 2 | [old-value-survives-new-life-during-build](old-value-survives-new-life-during-build.md) | While a `hide_when` was being added, a new life kept the old item's value. |
+| 2 | [older-imports-marks-keep-deleted-item](older-imports-marks-keep-deleted-item.md) | A complete import ended a gap and kept a deleted item, because an older export had marked it. |
 | 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
 | 2 | [one-damaged-record-drops-every-copy](one-damaged-record-drops-every-copy.md) | One damaged byte was copied to every search replica, and one search then dropped them all. |
 | 2 | [one-unfit-reply-keeps-searches-closed](one-unfit-reply-keeps-searches-closed.md) | One unfit reply of a lookup kept a gap open for good. |
@@ -495,8 +518,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
 | 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited. |
+| 2 | [reads-go-back-by-outside-clocks](reads-go-back-by-outside-clocks.md) | Behind a snapshot a row could show an older change, if the database's clock was ahead of Kafka Connect's, or its partition began with a later snapshot. |
 | 2 | [recreation-in-same-life-forgets-floors](recreation-in-same-life-forgets-floors.md) | An item that was created again in its old life forgot its floors, so an older write lifted its embargo. |
 | 2 | [refused-atomic-write-applies-later](refused-atomic-write-applies-later.md) | The Java client's first copy of a refused atomic write waited in a paused gateway, and its `add` counted twice. |
+| 2 | [refused-atomic-writes-exhaust-heap](refused-atomic-writes-exhaust-heap.md) | Refused atomic writes stayed on the heap without bound, and killed a shard's replicas together. No release had this. |
 | 2 | [refused-children-lift-parents-ban](refused-children-lift-parents-ban.md) | Replacing children with too many served a banned parent's item. No release had this bug. |
 | 2 | [refused-children-lose-their-deletes](refused-children-lose-their-deletes.md) | A deleted child went on hiding its item if its transaction took the group past 2 MiB. |
 | 2 | [refused-creation-stays-deleted](refused-creation-stays-deleted.md) | If staging refused an `INSERT` under a deleted id, as for its size, correcting the row did not bring the item back. |
@@ -505,15 +530,18 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reinserted-row-of-reused-id-dropped](reinserted-row-of-reused-id-dropped.md) | When an item and its row in another table were both deleted and inserted again, and the row's revision started again, its events were dropped in silence. |
 | 2 | [release-leaves-without-its-mended-title](release-leaves-without-its-mended-title.md) | A transaction that lifted a takedown and then mended the title could serve the old title for a moment, if the title's group had a `hide_when` or a link of its own. |
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
+| 2 | [renamed-source-after-finish-changes-unit](renamed-source-after-finish-changes-unit.md) | If a source that 0.5.0 had read was renamed soon after `upgrade finish`, its times began to count microseconds, and every event became a dead letter. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [renumbered-children-are-lost](renumbered-children-are-lost.md) | Renumbering children under a deferrable key lost all but the last. |
+| 2 | [reordered-inputs-are-swapped](reordered-inputs-are-swapped.md) | A new order of `from` swapped a service's inputs, and its wrong answers stayed. |
 | 2 | [repeated-snapshot-unmarked-before-its-takedown](repeated-snapshot-unmarked-before-its-takedown.md) | A repeated snapshot's gap ended while a takedown was on its way to another partition. |
 | 2 | [repeated-snapshot-unnamed](repeated-snapshot-unnamed.md) | Between the first and the last row of a repeated snapshot, replies did not name the source, though rows that had been changed or deleted unseen were still served. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
 | 2 | [replay-brings-swept-row-back](replay-brings-swept-row-back.md) | After `import --complete`, replaying an earlier Kafka dead letter brought back a row that the import lacked. |
 | 2 | [replay-drops-updates-of-reused-id](replay-drops-updates-of-reused-id.md) | A plain replay threw away the updates of a reused id, so `--as-new` served the row as it was inserted. |
+| 2 | [replay-for-next-life-is-dropped](replay-for-next-life-is-dropped.md) | The replay of a dead letter for a deleted id's next life was answered `deleted` and lost, if its group had never been written. |
 | 2 | [replay-revives-row-deleted-with-item](replay-revives-row-deleted-with-item.md) | If a row and its delete were read between their item's delete and the id's next creation, a replay of the row's letter put it on the new item. |
 | 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
 | 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
@@ -526,6 +554,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [resend-after-type-change-is-invalid](resend-after-type-change-is-invalid.md) | After a change of type, the resend of an applied `add` was answered `invalid`, as a different write. |
 | 2 | [resent-approval-lifts-next-lifes-takedown](resent-approval-lifts-next-lifes-takedown.md) | A copy of the old item's approval, which named no life, lifted the next item's takedown. |
 | 2 | [resent-as-of-row-replaces-newer](resent-as-of-row-replaces-newer.md) | A resent as-of row replaced the acknowledged row that came after it under the same fence. |
+| 2 | [resent-changes-pass-for-new-after-failover](resent-changes-pass-for-new-after-failover.md) | Around a failover of MySQL or MariaDB that lost nothing, rows could go back, changes could be dropped, and searches could close. |
+| 2 | [resent-children-count-for-next-item](resent-children-count-for-next-item.md) | A resent line of children that named no life was applied to the id's next item. |
 | 2 | [respelled-parent-loses-standing-ban](respelled-parent-loses-standing-ban.md) | If the parents' id column became a `citext`, links were spelled in lower case with no question asked, which lifted each ban that had outlasted its row. |
 | 2 | [restart-lets-copies-past-room](restart-lets-copies-past-room.md) | After a restart of a node that was short of heap, a fan-out that had waited for room ran on and spent the reserve, so every takedown that added a value was `throttled`. |
 | 2 | [restore-after-unclean-election-skips-takedowns](restore-after-unclean-election-skips-takedowns.md) | A restore skipped events if its partition had been cut and had grown again since the backup. |
@@ -550,6 +580,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [restore-waits-for-ever-on-owed-parent](restore-waits-for-ever-on-owed-parent.md) | One parent that stayed owed, in a linked group that can hide, kept a restored cluster closed for ever. |
 | 2 | [resume-means-two-things](resume-means-two-things.md) | `sources resume NAME` gave up a former server's slot or lifted takedowns, whichever was waiting at that moment. |
 | 2 | [retried-rollback-undoes-itself](retried-rollback-undoes-itself.md) | A rollback that timed out asked to be sent again, and the second one put the bad configuration back. |
+| 2 | [returning-source-opens-no-gap](returning-source-opens-no-gap.md) | A PostgreSQL source that was removed and brought back opened no gap, so items that were deleted meanwhile were served until its sweep. |
 | 2 | [retyped-field-opens-key-filter](retyped-field-opens-key-filter.md) | After a timestamp became a keyword, a key's `now` was compared as text. |
 | 2 | [reused-id-owes-unfit-id-for-ever](reused-id-owes-unfit-id-for-ever.md) | If a deleted id was used again, and another table's id column could not hold it, that group stayed pending and the source `retrying`. |
 | 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
@@ -565,6 +596,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [rollback-of-hide-rule-loses-takedown](rollback-of-hide-rule-loses-takedown.md) | A takedown was erased if its item was deleted while the group's `hide_when` was missing, though the change was rolled back. |
 | 2 | [rollback-serves-former-parent](rollback-serves-former-parent.md) | After `config rollback` of a linked group, items were served with their former parent's value, also items of a banned creator. |
 | 2 | [rollback-serves-items-hidden-by-derived-group](rollback-serves-items-hidden-by-derived-group.md) | When a derived group with `hide_when` is added, or brought back by `config rollback`, the command says that it is in force while the items that it hides are still served. |
+| 2 | [rolled-back-derived-version-goes-back](rolled-back-derived-version-goes-back.md) | A derived group with several inputs was served at a lower version after its removal and a rollback, if the id had got a new life meanwhile. |
 | 2 | [rotated-table-deletes-live-items](rotated-table-deletes-live-items.md) | If two tables took turns under three names while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [rounded-vector-changes-in-a-restore](rounded-vector-changes-in-a-restore.md) | A vector with a `precision` could come out of a restore with other bytes, so that its resend was a `conflict`, or could be refused by the restore. |
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
@@ -575,6 +607,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [second-hop-stays-pending-in-index](second-hop-stays-pending-in-index.md) | A second hop stayed pending in the index, so negated searches missed a visible item for good. |
 | 2 | [second-revocation-revives-first-admin-key](second-revocation-revives-first-admin-key.md) | A revoked first admin key worked again under its own credentials, once that of newer credentials had been revoked too. |
 | 2 | [second-type-change-converts-the-first-value](second-type-change-converts-the-first-value.md) | A second change of type converted the value as it was first written, so equal values parted and a ban missed items. |
+| 2 | [seconds-lose-to-milliseconds](seconds-lose-to-milliseconds.md) | Versions in seconds and in milliseconds were compared by size, so an older export won and a later event lost. |
+| 2 | [seq-of-another-life-is-duplicate](seq-of-another-life-is-duplicate.md) | An `add` for another life under a used seq was answered `duplicate`, though it was never applied. |
 | 2 | [serve-stale-reveals-without-yes](serve-stale-reveals-without-yes.md) | `serve_stale` on the group of a `serve` time revealed items, and the plan counted none. |
 | 2 | [shrunk-item-stays-hidden](shrunk-item-stays-hidden.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, until its parent or its link changed. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
@@ -582,16 +616,19 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |
 | 2 | [snapshot-after-unclean-election-keeps-deleted-row](snapshot-after-unclean-election-keeps-deleted-row.md) | After a partition had lost its end, the snapshot that ended the gap kept a deleted row. |
+| 2 | [snapshot-at-reused-offsets-keeps-searches-closed](snapshot-at-reused-offsets-keeps-searches-closed.md) | After a partition lost a snapshot's end, the next snapshot was ignored and searches stayed closed. |
 | 2 | [snapshot-by-second-connector-withdraws-new-rows](snapshot-by-second-connector-withdraws-new-rows.md) | A sweep withdrew rows that another connector had streamed after the snapshot was taken. |
 | 2 | [snapshot-ends-the-gap-in-its-own-middle](snapshot-ends-the-gap-in-its-own-middle.md) | A snapshot ended the gap that an unclean election had torn into its own rows. |
 | 2 | [snapshot-shows-old-items-row](snapshot-shows-old-items-row.md) | Unless both tables name a `life`, a new item showed the old item's row of another table in unmarked replies, if the owner's delete event was lost or late, or nothing ordered the two. |
 | 2 | [source-unmarked-before-its-backlog-is-served](source-unmarked-before-its-backlog-is-served.md) | Just after a source had caught up, a reply without any mark could lack a change of any age. |
+| 2 | [spacing-misses-one-letter-words](spacing-misses-one-letter-words.md) | With `match: best`, `tshirt` did not find "t shirt". |
 | 2 | [split-waits-for-removed-linked-group](split-waits-for-removed-linked-group.md) | After the only linked group was removed while its source wrote, a split never ended. |
 | 2 | [sql-lookup-case-and-padding](sql-lookup-case-and-padding.md) | A SQL lookup served an item whose citext state was a takedown, and never found a char(n) id. |
 | 2 | [sql-lookup-folds-more-than-server](sql-lookup-folds-more-than-server.md) | In a database with the `C` locale, a SQL lookup on a `citext` could give `É` the row of `é`. |
 | 2 | [sql-lookup-settings-leak-through-pooler](sql-lookup-settings-leak-through-pooler.md) | Through PgBouncer in transaction mode, a SQL lookup left its settings on a connection that the application then used. |
 | 2 | [staging-read-keeps-old-type](staging-read-keeps-old-type.md) | After a change of type, `GET /v1/staging` gave values of the old type, and read-modify-write was refused for good. |
 | 2 | [staging-reads-exhaust-heap](staging-reads-exhaust-heap.md) | A burst of `GET /v1/staging`, or of the feed, for large items killed the shard's leader, and then the next. |
+| 2 | [stale-input-without-value-leaves-derived-group-served](stale-input-without-value-leaves-derived-group-served.md) | A group was served as current while its `serve_stale` input was pending with no value, even from an earlier life's input. |
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
 | 2 | [stale-write-lifts-left-embargo-after-conversion](stale-write-lifts-left-embargo-after-conversion.md) | After `version_unit` was set, a resent older line was answered `superseded`, and lifted the embargo that a deleted item had left. No release had it. |
 | 2 | [stalled-s3-upload-hangs-backup](stalled-s3-upload-hangs-backup.md) | One connection that stopped reading hung a backup. |
@@ -600,10 +637,14 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
 | 2 | [suspended-machine-misses-marks](suspended-machine-misses-marks.md) | A machine that woke from a suspension gave stale replies without a mark, and took a revoked key for up to 2 s more. |
+| 2 | [sweep-ends-debt-of-too-long-list](sweep-ends-debt-of-too-long-list.md) | A sweep emptied a list that the snapshot had found too long, and ended its debt. The item was then served, although its table had blocks for it. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [switch-drops-stale-verdict](switch-drops-stale-verdict.md) | A switch of model served an item that only the old model had hidden. |
+| 2 | [switch-passes-live-backlog](switch-passes-live-backlog.md) | `config switch` passed while thousands of items lacked the new model's value. |
+| 2 | [synonyms-missed-for-toys-and-wi-fi](synonyms-missed-for-toys-and-wi-fi.md) | `toys`, `keys` and `wi-fi` did not find the synonyms of `toy`, `key` and `wifi`. |
+| 2 | [synonyms-missed-in-unspaced-queries](synonyms-missed-in-unspaced-queries.md) | A Chinese or Japanese synonym worked only if the viewer typed a space beside it. |
 | 2 | [table-renamed-back-keeps-truncated-rows](table-renamed-back-keeps-truncated-rows.md) | If a table keeps its Debezium topic, is renamed and gets its name back, a truncation may leave the rows that were inserted meanwhile served until an operator acts on a dead letter. |
 | 2 | [tag-after-text](tag-after-text.md) | `without` a tag served items whose tag had no space before or after it, such as `感想#ネタバレ` and `#PR#広告`. |
 | 2 | [takedown-after-lone-tombstone-dropped](takedown-after-lone-tombstone-dropped.md) | If compaction had left only the tombstone of a row's delete, and later only an update of the row that was inserted again, that update was dropped in silence, even a takedown. |
@@ -634,6 +675,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [unfenced-export-ends-gap](unfenced-export-ends-gap.md) | A copied old export ended a gap, and with `--yes` withdrew later live writes. |
 | 2 | [unfit-child-lifts-parents-ban](unfit-child-lifts-parents-ban.md) | One unfit value in a linking child served a banned parent's item. |
 | 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
+| 2 | [unlisted-topic-forgets-its-offsets](unlisted-topic-forgets-its-offsets.md) | A topic that left a source's list and came back had no gap for the events that it had dropped meanwhile. |
 | 2 | [unmapped-broken-table-ends-its-gap](unmapped-broken-table-ends-its-gap.md) | Taking a broken table out of its source ended its gap. |
 | 2 | [unreadable-version-delays-delete](unreadable-version-delays-delete.md) | Debezium's delete of an item became a dead letter if the made-up version in its old row could not be read. The id's next item then had the old one's other groups. |
 | 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
@@ -643,6 +685,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [upgrade-replays-staged-commits](upgrade-replays-staged-commits.md) | After an upgrade from 0.2.0 under load, reads of a PostgreSQL group went back for about four seconds. |
 | 2 | [vector-count-500](vector-count-500.md) | A vector search with `"limit": 0` answered 500 wherever no node had over a quarter of the shards. |
 | 2 | [vector-merge-hides-damage](vector-merge-hides-damage.md) | A merge gave a damaged vector file a new checksum, so the damage was never found and its items were missed for good. |
+| 2 | [verdict-in-another-case-hides-nothing](verdict-in-another-case-hides-nothing.md) | A deriver's verdict `SPAM` did not match `hide_when: spam`, though the same value from any source does. |
 | 2 | [version-overflow-poisons-log](version-overflow-poisons-log.md) | A staging version of 2^63-1 made the next patch a log entry that stopped every replica, at every start. |
 | 2 | [waiting-parents-hold-up-edits](waiting-parents-hold-up-edits.md) | While 512 parents' copies waited for room, no other parent's edit reached its items, though it added nothing. |
 | 2 | [waiting-parents-stop-imported-takedowns](waiting-parents-stop-imported-takedowns.md) | While 256 parents' copies waited for room, every bulk row of their shard was throttled, imported takedowns and bans too. |
@@ -673,6 +716,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [as-new-picks-late-copy](as-new-picks-late-copy.md) | If a late copy of a deleted item's `create` and the new item's had one version, `replay --as-new` served the earlier one's values, and the other's letter could never be replayed. |
 | 3 | [as-of-conflict-gets-wrong-advice](as-of-conflict-gets-wrong-advice.md) | After a conflict under `--as-of`, `import` advised `--correct`, whose refusal advised the same `--as-of`, which conflicts again. |
 | 3 | [audit-passes-with-unfit-rows](audit-passes-with-unfit-rows.md) | `audit --sources` exited 0 with "0 could not be checked" while most rows had no value. |
+| 3 | [authority-expires-unreported](authority-expires-unreported.md) | A renewed node certificate could outlast its authority, whose end raised no alert. |
+| 3 | [avro-field-named-payload-is-refused](avro-field-named-payload-is-refused.md) | Every Avro event was a dead letter if its fields were in a record named `payload`. |
 | 3 | [backup-never-ends-during-growth](backup-never-ends-during-growth.md) | No backup completed during a long growth, unless an operator turned splits off. |
 | 3 | [backup-reports-another-runs-result](backup-reports-another-runs-result.md) | `backup --full` reported the result of the run that came after it. |
 | 3 | [bad-ids-hold-up-lookups](bad-ids-hold-up-lookups.md) | Ids that a SQL lookup refused used up the primary's budget ahead of good ones. |
@@ -680,15 +725,22 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [ban-waits-behind-parent-import](ban-waits-behind-parent-import.md) | A live ban waited for the fan-outs of a whole import of parents. |
 | 3 | [binary-keys-stop-source-without-registry](binary-keys-stop-source-without-registry.md) | With plain binary keys, a source stopped while the registry was down, though it knew every schema. |
 | 3 | [block-behind-large-transaction-is-not-announced](block-behind-large-transaction-is-not-announced.md) | Behind a large transaction, a block was not announced if a harmless child of its item followed it. |
+| 3 | [block-deleted-during-change-of-keys-stands](block-deleted-during-change-of-keys-stands.md) | A block stood after its `DELETE`, if its table got other keys just before or after that. |
 | 3 | [broken-s3-listing-is-not-retried](broken-s3-listing-is-not-retried.md) | One cut reply to a listing failed an import. |
 | 3 | [bulk-announcements-starve-live-lookups](bulk-announcements-starve-live-lookups.md) | A bulk job of announcements kept the items of live announcements hidden until its own lookups were done. |
+| 3 | [bulk-job-takes-shared-primary](bulk-job-takes-shared-primary.md) | A bulk job of a group that can hide took a primary that it shared. |
+| 3 | [bulk-notices-delay-live-lookups](bulk-notices-delay-live-lookups.md) | Live retries queued among a bulk job's lookups. |
+| 3 | [burst-of-title-edits-delays-takedown](burst-of-title-edits-delays-takedown.md) | After a burst of title edits, a taken-down item is served for up to ten seconds. |
 | 3 | [calls-stay-with-a-lost-carrier](calls-stay-with-a-lost-carrier.md) | If a cut link healed just as the link to its carrier was cut, a shard's changes took over 5 s. |
 | 3 | [candidate-applies-entries](candidate-applies-entries.md) | A replica that stood for election while a peer asked for a copy applied entries as a candidate, which stops a node that runs with assertions. |
 | 3 | [children-cannot-fill-a-new-field](children-cannot-fill-a-new-field.md) | A child that was sent again with a new field was a conflict. |
 | 3 | [children-cannot-fill-new-field](children-cannot-fill-new-field.md) | A field that was added to children could not be filled at their present version. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
+| 3 | [connector-waits-behind-unknown-takedown](connector-waits-behind-unknown-takedown.md) | On a full shard, a throttled takedown of an unknown id held up its source's other takedowns. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
+| 3 | [console-misleads](console-misleads.md) | The console gave a restart's time as an arrival, blamed the node for a mistyped key or a `%`, kept its map green beside problems, and could not explain the id `..`. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
+| 3 | [counts-earn-room-for-title-edits](counts-earn-room-for-title-edits.md) | After a flood of new counts, a burst of title edits in the same group delayed a takedown by 13 to 15 s. |
 | 3 | [credentials-renewal-makes-unusable-folder](credentials-renewal-makes-unusable-folder.md) | Renewing the certificate after `node/` was moved to the nodes reported success, and made a folder that no node starts with. |
 | 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
 | 3 | [csv-header-with-line-break-refused](csv-header-with-line-break-refused.md) | A CSV file whose header has a quoted cell with a line break, as a spreadsheet saves a wrapped heading, was refused as having no header. |
@@ -705,13 +757,17 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [deletes-do-not-end-throttled-edits](deletes-do-not-end-throttled-edits.md) | Once edits were throttled for a search node's heap, deleting even nine tenths of the items did not end it. Only a restart did. |
 | 3 | [delta-protocol-not-read](delta-protocol-not-read.md) | `import` ignored a Delta table's reader features, and read a catalog-managed table at an old version. |
+| 3 | [dense-or-small-nodes-are-late](dense-or-small-nodes-are-late.md) | After a start, full nodes and those of one core acknowledged more than they served in 5 s. |
 | 3 | [edits-spend-advance](edits-spend-advance.md) | While a shard's search replicas were all away, edits that added nothing spent up to half of the room for new values, so new items were throttled early. |
 | 3 | [empty-gzip-part-stops-import](empty-gzip-part-stops-import.md) | One empty gzipped part stopped the import of a folder. |
 | 3 | [erasure-changes-a-table-in-use](erasure-changes-a-table-in-use.md) | After an erasure, two nodes can give a hit different scores at one cut, and neither says `provisional_scores`. The matches are right. It ends with the next table of word statistics. |
 | 3 | [erasure-misses-entries-kept-for-a-copy](erasure-misses-entries-kept-for-a-copy.md) | An erasure was confirmed while two leaders still had the erased word in `raft/overflow`. |
 | 3 | [explain-blames-unread-parent](explain-blames-unread-parent.md) | For an item that was hidden because its parent's copy did not fit, `explain` said that the parent had not been read yet. |
+| 3 | [failed-backup-keeps-its-parts](failed-backup-keeps-its-parts.md) | The parts of failed backups stayed until a run succeeded, and could take the room that it needed. |
 | 3 | [failing-disk-breaks-compression](failing-disk-breaks-compression.md) | If a node first compressed something while its disk was full or failing, it stopped itself at a later compression, even after the disk had been mended. |
 | 3 | [failing-ids-hold-up-lookups](failing-ids-hold-up-lookups.md) | A few hundred ids that the service answered with 403 held up every other lookup. |
+| 3 | [failing-lookup-stalls-sender-of-takedowns](failing-lookup-stalls-sender-of-takedowns.md) | When a lookup began to fail, a sender with one request in flight got a takedown in 29 s late. No release had this. |
+| 3 | [failing-multi-searches-raise-no-alert](failing-multi-searches-raise-no-alert.md) | `FreshetQueriesFailing` stayed silent while every `/v1/searches` failed. |
 | 3 | [false-statements-in-docs](false-statements-in-docs.md) | Thirteen statements or examples of the manual were false, and twelve more contradicted others. |
 | 3 | [fan-out-dated-by-leaders-election](fan-out-dated-by-leaders-election.md) | If a change left its shard's log of changes before it was served, `status` called it as old as the leader's election, and raised a false alarm. |
 | 3 | [feed-raises-linked-version-after-split](feed-raises-linked-version-after-split.md) | After a split, the feed's records gave a linked group a higher version than search ever served. |
@@ -721,9 +777,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
 | 3 | [gzip-padding-refused](gzip-padding-refused.md) | A gzip file with zeros at its end, which 0.3.0 read, stopped the import with exit 2. |
 | 3 | [hot-item-in-two-tables-falls-behind](hot-item-in-two-tables-falls-behind.md) | A burst of transactions that each changed one large item in two tables was served more than 5 s late. |
+| 3 | [hot-items-starve-bulk-lookups](hot-items-starve-bulk-lookups.md) | Beside fifty hot items, a bulk job got none of 4,280 requests. No release had this. |
 | 3 | [hot-toast-row-stays-pending](hot-toast-row-stays-pending.md) | A row whose changes lack a value, and that changed faster than it could be read again, stayed pending until it rested. |
+| 3 | [huge-reranks-hold-up-small-ones](huge-reranks-hold-up-small-ones.md) | Sixteen clients with huge `rerank` expressions made an ordinary one answer 503. |
 | 3 | [hung-disk-stops-second-index](hung-disk-stops-second-index.md) | One hanging disk of three kept a second index at 0%. |
+| 3 | [hybrid-pages-may-not-fit](hybrid-pages-may-not-fit.md) | Pages of a search with words and a vector could repeat and miss hits. |
 | 3 | [import-starves-wait-for](import-starves-wait-for.md) | While items that link to parents of 3 KB were imported, every `wait_for` failed after 10 s. |
+| 3 | [init-makes-chinese-titles-unsearchable](init-makes-chinese-titles-unsearchable.md) | `init` drafted Chinese and Japanese titles as keywords, so no search found them. |
 | 3 | [insert-without-key-is-skipped](insert-without-key-is-skipped.md) | An `INSERT` under a deleted id, made between two steps of a key's migration, became a dead letter. |
 | 3 | [kafka-sweep-keeps-takedown-unsaid](kafka-sweep-keeps-takedown-unsaid.md) | A takedown whose delete was compacted away unread stood after the sweep, with no letter. |
 | 3 | [kafka-tests-raced-their-connector](kafka-tests-raced-their-connector.md) | On a busy machine, several tests of Kafka and dead letters could act or assert before their connector was ready. |
@@ -741,23 +801,33 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
 | 3 | [linked-version-below-its-pending-one](linked-version-below-its-pending-one.md) | A linked or derived group was served below the version at which it had been pending. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
+| 3 | [lone-multi-search-refused](lone-multi-search-refused.md) | An idle node fails a lone `/v1/searches` every time. |
+| 3 | [long-texts-on-new-nodes-are-late](long-texts-on-new-nodes-are-late.md) | New nodes acknowledge more texts of just under 4 KiB than they can serve in 5 s. |
+| 3 | [lookups-late-in-overload](lookups-late-in-overload.md) | Under a lasting overload of long texts, acknowledged announcements were served late. |
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
+| 3 | [lost-builder-stops-searches](lost-builder-stops-searches.md) | A frozen builder stopped a first load's searches for 18 s. |
+| 3 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual gave two answers to each of 23 questions. |
 | 3 | [moving-letter-counted-as-none](moving-letter-counted-as-none.md) | While a dead letter of release 0.1.0 moved to staging, `status` could count none. |
 | 3 | [new-backup-command-fails-on-old-cluster](new-backup-command-fails-on-old-cluster.md) | Against a cluster that was not yet upgraded, each `freshet backup` after the first failed with `unknown parameter 'builds_on'`. |
 | 3 | [new-leader-forgets-late-copies](new-leader-forgets-late-copies.md) | If a parent's shard changed its leader just after a slow fan-out, a reply could lack the parent's change for over 5 s without `lagging`. |
 | 3 | [new-leader-stalls-on-backlog](new-leader-stalls-on-backlog.md) | A member that was handed the leadership before it had applied its log stalled its node, which was taken for dead. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
+| 3 | [offline-partition-stops-the-others](offline-partition-stops-the-others.md) | A connector that started while one partition had no leader read none of the others. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
 | 3 | [old-manifest-stops-new-points](old-manifest-stops-new-points.md) | Damage to the only manifest of 0.2.0's point made the sound points in `format-4/` be refused too. |
 | 3 | [old-release-restore-gets-new-groups](old-release-restore-gets-new-groups.md) | If 0.4.0 had added a point with other groups to a backup folder of 0.3.0, going back to 0.3.0 with the folder's top `groups.yaml` failed on the first `restore`, with exit 2. |
 | 3 | [older-file-with-near-column-refused](older-file-with-near-column-refused.md) | `--column state=state` was refused for an older file that had a column `date`, and the advice erased `state` in every file. |
+| 3 | [one-cut-two-answers](one-cut-two-answers.md) | A new `weight` or synonym changed unmarked answers at one cut. |
 | 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |
 | 3 | [pardon-cannot-be-replayed](pardon-cannot-be-replayed.md) | After `delete_pardons` was set as a dead letter advised, replaying that letter did not lift the ban. |
+| 3 | [pardon-is-bulk-work](pardon-is-bulk-work.md) | Lifting a ban took 24 to 81 s while other parents kept changing. |
 | 3 | [pardon-passes-earlier-edit](pardon-passes-earlier-edit.md) | A creator's pardon overtook the edit that was committed before it, so the former title showed for a moment. |
+| 3 | [pardon-passes-waiting-edit](pardon-passes-waiting-edit.md) | A creator's pardon overtook an earlier edit that waited among the `HotItems`, so the former title could show for up to 2 s. |
 | 3 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, a null value makes its own row and some sound ones bad rows, with exit 1. |
 | 3 | [partial-fails-with-short-timeout](partial-fails-with-short-timeout.md) | While a node with only copies was frozen, every search with `partial` and a timeout under about 80 ms failed with 503. |
+| 3 | [partial-fails-with-vector-id](partial-fails-with-vector-id.md) | A search with `partial` failed with 503 if `vector.id` named an item of the missing shard. |
 | 3 | [postgres-test-marker-passed-batches](postgres-test-marker-passed-batches.md) | On a busy machine `PostgresWithdrawalTest.veryLargeReloadOfTakedownsLiftsNone` could count a transaction's changes while some of its batches were still on their way. |
 | 3 | [protobuf-decimal-of-python-client-refused](protobuf-decimal-of-python-client-refused.md) | A schema that imports Confluent's decimal as its Python client names it could not be read. |
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
@@ -775,6 +845,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [restore-check-races-audit](restore-check-races-audit.md) | The fault tests' check of a restore could fail though the restored cluster was right. |
 | 3 | [restore-fails-on-cut-configuration](restore-fails-on-cut-configuration.md) | An emoji on the 1,025th character of a configuration, or a rare form of YAML, made the text without `sources` unreadable, so that no point could be restored. |
 | 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
+| 3 | [restore-keys-fails-after-new-credentials](restore-keys-fails-after-new-credentials.md) | `restore --keys` failed with "this is the last admin key" once the credentials had been replaced. |
+| 3 | [restore-keys-skips-taken-name](restore-keys-skips-taken-name.md) | `restore --keys` left out a key whose name the new cluster already had, and did not say so. |
 | 3 | [restore-opens-before-owed-link](restore-opens-before-owed-link.md) | `restore` opened the cluster while the lookup of an item's link was owed, so an item that had moved to a banned parent since the backup was served. |
 | 3 | [restore-opens-before-stale-lookups](restore-opens-before-stale-lookups.md) | With a lookup, `hide_when` and `serve_stale`, `restore` opened the cluster before the lookups were paid, and served what had been taken down since the backup. |
 | 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |
@@ -783,18 +855,25 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [resumed-snapshot-false-letters](resumed-snapshot-false-letters.md) | A snapshot that resumed after a crash made dead letters of sound rows. |
 | 3 | [rollback-refused-during-upgrade](rollback-refused-during-upgrade.md) | During an unfinished upgrade, the newer release's nodes refused the rollback of a switch of models, which the manual allows. |
 | 3 | [s3-retries-end-early-for-many-columns](s3-retries-end-early-for-many-columns.md) | An import of a wide Parquet file gave up on S3 within a second. |
+| 3 | [search-flood-on-new-connections](search-flood-on-new-connections.md) | In a flood over 8,000 new connections, a writer's new connection waits up to 16 s. |
+| 3 | [searchs-now-follows-its-gateway](searchs-now-follows-its-gateway.md) | `now` in a search's own filter or score was its gateway's clock, however wrong. |
 | 3 | [second-copy-from-one-peer-scans](second-copy-from-one-peer-scans.md) | An emptied node with more shards than peers built some of their indexes from staging, which takes many times as long as copying them. |
 | 3 | [settled-debt-shows-source-retrying](settled-debt-shows-source-retrying.md) | If a takedown and the `DELETE` of its row waited behind a large transaction, the source said `retrying` for 5 s, with "its row is gone without a DELETE", though nothing was wrong. |
+| 3 | [shard-without-replicas-raises-no-alert](shard-without-replicas-raises-no-alert.md) | `FreshetShardLeaderless` stayed silent when all of a shard's staging nodes were down. |
 | 3 | [shared-topic-pauses-at-each-truncation](shared-topic-pauses-at-each-truncation.md) | If tables shared a topic, each truncation of one paused the source again about an idle other, even one that was known to be another table. |
 | 3 | [silent-replica-ignores-timeout](silent-replica-ignores-timeout.md) | When a SQL lookup's replica went silent, items stayed hidden for 10 s whatever `timeout_ms` said. |
 | 3 | [slot-creation-never-times-out](slot-creation-never-times-out.md) | If the server vanished while a slot was made, the connector waited for hours. |
+| 3 | [slow-clock-serves-expired-items](slow-clock-serves-expired-items.md) | With one node away and one slow clock, expired items were served, marked. |
 | 3 | [slow-connector-takeover](slow-connector-takeover.md) | Once, with 0.3.0, no Kafka event arrived for 10.1 s while the connector's node was frozen; it has not shown again, and its cause is not known. |
+| 3 | [snapshot-right-after-mended-settings-does-not-count](snapshot-right-after-mended-settings-does-not-count.md) | A snapshot that was taken right after mending Debezium's settings did not end their gap. |
 | 3 | [sound-creators-delete-reported-as-ban](sound-creators-delete-reported-as-ban.md) | With two hops, deleting any creator who had a network raised a false alarm of a standing ban. |
 | 3 | [split-restarts-connectors](split-restarts-connectors.md) | Each split of a shard stopped and started every connector, so on busy cores a PostgreSQL commit took 8.2 s to be served. |
+| 3 | [split-turns-bulk-lookups-live](split-turns-bulk-lookups-live.md) | A split made a bulk job's debts live. |
 | 3 | [sql-lookup-refused-by-statement-pooler](sql-lookup-refused-by-statement-pooler.md) | A SQL lookup through PgBouncer in statement mode never succeeded. |
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stale-groups-file-after-upgrade](stale-groups-file-after-upgrade.md) | After an upgrade and a change of groups, `groups.yaml` at the top of a backup folder did not suit the newest point. |
 | 3 | [standing-takedown-with-reason-unsaid](standing-takedown-with-reason-unsaid.md) | A takedown whose pardon was compacted away unread stood with no letter, if its value was over 40 bytes. |
+| 3 | [stream-scans-grown-child-table](stream-scans-grown-child-table.md) | The stream went on reading a child table without an index, however large that had grown, and all changes waited for each scan. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
 | 3 | [table-of-one-row-never-ends-its-snapshot](table-of-one-row-never-ends-its-snapshot.md) | A repeated snapshot marked its source for good if its first table had one row. |
 | 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
@@ -808,4 +887,5 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [upgrade-refuses-changes-over-rounded-values](upgrade-refuses-changes-over-rounded-values.md) | After 0.3.0 had let a change of type round a value, every later change that builds a second index was refused. |
 | 3 | [virtual-column-error-stops-snapshot](virtual-column-error-stops-snapshot.md) | One row whose mapped virtual column could not be computed stopped the snapshot. |
 | 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |
+| 3 | [way-back-keeps-gap-of-lossy-settings](way-back-keeps-gap-of-lossy-settings.md) | After going back to 0.5.0, a gap that 0.6.0 had opened stayed, and neither of its remedies worked. |
 | 3 | [witness-awaited-but-never-asked](witness-awaited-but-never-asked.md) | A node that rebooted in the middle of a move waited for a running learner that it never asked, so `status` told the operator to start a node that was up. |

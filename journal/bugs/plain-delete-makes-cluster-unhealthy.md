@@ -19,7 +19,7 @@ None has been tried. Leave such holds out of that count.
 
 ## The test
 
-None yet.
+Its case in `testbed/open-bugs/connectors`.
 
 ## The cost
 

@@ -19,7 +19,7 @@ None has been tried. Add the mark to `SavedSnapshots`.
 
 ## The test
 
-None yet.
+Its case in `testbed/open-bugs/connectors`.
 
 ## The cost
 
