@@ -83,6 +83,7 @@ These were read in the code, unless a run is named.
 These fixes are known to be partial, and what remains has no test:
 
 - After a lookup's reload, an item whose link a child holds is served until the lookup answers. An unfenced import still withdraws later bulk rows that reported no job.
+- A compacted delete that cannot be traced, and a failover of MariaDB that loses changes, only mark replies. A table that is added to a connector before any change, and before Freshet first looks, seems empty.
 
 These checks were changed with the fixes, and models that wrote no fix read them:
 
@@ -91,6 +92,7 @@ These checks were changed with the fixes, and models that wrote no fix read them
 - The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once. Its children change only with `-Dall.faults`, since they showed an open bug.
 - The API tests' `Caller.write` was judged **weaker**: it resends, without a bound, every line that was throttled because the index was catching up.
 - `PostgresAlterTest.blockWhoseKeyIsRewrittenIsLiftedByItsDelete` no longer shows that the block stood first.
+- Nobody has checked these: `SourceGapsTest` lets a reload end the doubt of a failover, three assertions of `KafkaReloadTest` expect a question's gap, and `CompactedTopicTest` expects a withdrawal.
 
 ## A check that is looser than in 0.3.0
 

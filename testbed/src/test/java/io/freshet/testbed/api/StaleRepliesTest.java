@@ -263,6 +263,10 @@ class StaleRepliesTest {
         assertThat(run.err()).contains("Withdrew 0", "gap has ended");
         assertThat(List.of("bad", "banned", "late"))
             .allMatch(id -> node.get("/v1/items/" + id).status() == 404);
+        // The gap's own letter goes a moment after it, and no replay takes that.
+        eventually(() ->
+            assertThat(node.get("/v1/sources/videos/dead-letters").body())
+                .doesNotContain("missed:"));
         assertThat(node.get("/v1/sources/videos/dead-letters").body())
             .contains("again", "--as-new");
         assertThat(node.command("dead-letters", "replay", "videos", "--as-new").exitCode())
