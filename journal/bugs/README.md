@@ -8,6 +8,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update is still undone by its history row. | [Case](../../testbed/open-bugs/connectors/history-row-of-table-created-later/show.py) |
+| 1 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | Through Debezium on MariaDB, a row that is deleted and inserted again within one second can stay missing, unmarked. | `DebeziumRandomMySqlTest` |
 | 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together end an unread embargo. | [Case](../../testbed/open-bugs/lookups/404-ends-deleted-items-unread-embargo/show.py) |
 | 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announce faster than its lookup answers is pending all the time. It remains of `hot-item-is-never-searchable`. | [Case](../../testbed/open-bugs/fetching/atomic-hot-item-stays-pending/show.py) |
 | 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
@@ -16,7 +17,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete has overtaken drops the ban, though it still names a banned parent. | [Case](../../testbed/open-bugs/core/late-line-of-deleted-item-drops-its-ban/show.py) |
 | 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` can delete a living item. | [Case](../../testbed/open-bugs/connectors/purged-history-deletes-item-after-restore/show.py) |
-| 2 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | An item that was deleted and created again stayed missing, unmarked. | `DebeziumTrial` |
 | 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that is written while a switch's index is built may lose its derived value. It remains of `switch-passes-live-backlog`. | [Case](../../testbed/open-bugs/fetching/switch-ignores-edits-during-build/show.py) |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
 | 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |

@@ -38,8 +38,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.awaitility.core.ConditionTimeoutException;
-import org.junit.jupiter.api.Assumptions;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -147,19 +145,9 @@ final class DebeziumTrial {
         trial.undergo(faults);
       } catch (AssertionError | Exception failure) {
         trial.keepEvidenceIn(folder);
-        Assumptions.assumeFalse(
-            isOneMissingItem(failure), "recreated-item-missing-in-mariadb-trial");
         throw failure;
       }
     }
-  }
-
-  /** The sign of an open bug that shows only in some runs, and so is expected to fail. */
-  private static boolean isOneMissingItem(Throwable failure) {
-    String message = String.valueOf(failure.getMessage());
-    return failure instanceof ConditionTimeoutException
-        && message.contains(" is served as {}, ")
-        && message.indexOf(" is served as ") == message.lastIndexOf(" is served as ");
   }
 
   /** A seed does not fix how the processes interleave, so a failure may not come again. */
