@@ -10,10 +10,12 @@ import io.freshet.runtime.Pauses;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -82,7 +84,7 @@ class LateRequestsTest {
   @ParameterizedTest
   @FieldSource("COMMANDS")
   void aCommandThatWaitedThroughAPauseIsDropped(Command command) throws Exception {
-    cluster.pause(0);
+    pause();
     try (Socket waiting = sent(command)) {
       Thread.sleep(Pauses.SHORTEST.plusMillis(200));
       cluster.resume(0);
@@ -91,6 +93,24 @@ class LateRequestsTest {
           .contains("waited through a pause");
     }
     assertThat(node.get("/v1/config").json().get("groups").has("late")).isFalse();
+  }
+
+  private static void pause() {
+    cluster.pause(0);
+    Awaitility.await().ignoreExceptions().until(LateRequestsTest::hasStopped);
+  }
+
+  /** A signal reaches a process's threads only some time after it was sent. */
+  private static boolean hasStopped() throws IOException {
+    String pid = Long.toString(cluster.handles().getFirst().pid());
+    try (var threads = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
+      for (Path thread : threads) {
+        if (!Files.readString(thread.resolve("status")).contains("(stopped)")) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   @Test
@@ -134,7 +154,7 @@ class LateRequestsTest {
   @Test
   void aCommandWhoseFirstBytesWaitedThroughAPauseIsDropped() throws Exception {
     URI url = URI.create(cluster.url(0));
-    cluster.pause(0);
+    pause();
     try (Socket waiting = new Socket(url.getHost(), url.getPort())) {
       waiting.getOutputStream().write("DELETE".getBytes(UTF_8));
       Thread.sleep(Pauses.SHORTEST.plusMillis(200));
