@@ -14,7 +14,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
-| 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete has overtaken drops the ban, though it still names a banned parent. | [Case](../../testbed/open-bugs/core/late-line-of-deleted-item-drops-its-ban/show.py) |
+| 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
 | 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` can delete a living item. | [Case](../../testbed/open-bugs/connectors/purged-history-deletes-item-after-restore/show.py) |
 | 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that is written while a switch's index is built may lose its derived value. It remains of `switch-passes-live-backlog`. | [Case](../../testbed/open-bugs/fetching/switch-ignores-edits-during-build/show.py) |
@@ -425,6 +425,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
 | 2 | [late-key-schema-loses-delete](late-key-schema-loses-delete.md) | A tombstone was set aside if the registry was two seconds late with its key's schema. |
+| 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete had overtaken dropped the ban, though it still named a banned parent. |
 | 2 | [late-older-export-revives-swept-item](late-older-export-revives-swept-item.md) | A retried older export brought back what a newer complete import had withdrawn. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |

@@ -1,24 +1,29 @@
 # late-line-of-deleted-item-drops-its-ban
 
-Status: open
+Status: fixed
 Rank: 2
 
-A line that a delete has overtaken drops the ban, though it still names a banned parent.
+A line that a delete had overtaken dropped the ban, though it still named a banned parent.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code, on a real node. Just after an item's delete, one line removed the first of two children that named a banned creator,
+and another moved a link between two banned channels. Both ids were created again, and served.
 
-Rank 2. Kind 1. A case that f1c08a0e misses; 0.5.0 serves both too.
+## The cause
 
-**Promise.** `deletes.md`: a link to a parent that hides counts as a takedown, and the newest value stays, even one that came after the delete.
+`LinkingChildren.only` kept just the first child with the link, so nothing took its place. `Remnants.keeping` dropped a link that differed from the earlier one.
 
-**Trigger.** No fault; the second line comes just after the item's delete, and then the id is created again.
-1. `children`: the children `actor` and `writer` both name the banned creator. The late line removes only `actor`.
-2. `moved`: the late put moves the link from one banned channel to another.
+## The fix
 
-**Expected.** Hidden, as when the line comes before the delete (`CONTROL=1`, passes). **Got.** Both are served. 2 of 2 runs.
+A remnant keeps the link of every child, and a link that it has kept follows a later line. The next item still takes over only the first child.
+Where no link was kept, [a late one is still dropped](late-link-of-deleted-item-misses-ban.md).
 
-**Cause.** (1) `LinkingChildren.only` keeps just the first child that has the link, so nothing takes its place. (2) `Remnants.keeping` drops a link that differs from the earlier one, on purpose ("Nothing says that a parent hides..."), but the manual has no such exception.
+## The test
 
-**A fix to try.** Keep every child that has the link. Where the cell is already a remnant by that link, keep the new link, as `paysLeftDebt` does.
+`KeptToHideTest.lateLineThatClearsTheFirstLinkLeavesTheNextChildsBan` and `lateMoveOfAKeptLinkIsFollowed`, which fail without the fix.
+
+## The cost
+
+The tombstone of an item that a parent hides holds the key and link of each linking child, also after an erasure.
+By reading, a link that has moved late to a harmless parent is taken over by the new item's `add`, `patch` or first child, if that comes before the parent has been read.

@@ -358,6 +358,37 @@ class KeptToHideTest {
   }
 
   @Test
+  void lateLineThatClearsTheFirstLinkLeavesTheNextChildsBan() {
+    JudgedItem item = new JudgedItem(CREDITED);
+    item.put("catalog", "rye");
+    item.put("creator", true);
+    item.write(credit(item, "1", "it", Extent.SOME));
+    item.write(credit(item, "2", "it", Extent.SOME));
+    item.settle();
+    delete(item);
+    item.write(credit(item, "1", null, Extent.SOME));
+    create(item);
+
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
+  void lateMoveOfAKeptLinkIsFollowed() {
+    JudgedItem item = timed(PAST, PAST);
+    delete(item);
+    item.put("rights", null, "another", "a studio");
+    item.put("rights", null, "it", "a studio");
+    create(item);
+    assertThat(item.isVisible()).isFalse();
+
+    delete(item);
+    item.put("rights", null, "another", "a studio");
+    create(item);
+    assertThat(item.isVisible()).isTrue();
+    assertThat(item.served("rights")).isEqualTo(Fields.EMPTY);
+  }
+
+  @Test
   void parentsDeleteSettlesOnlyItsOwnAnnouncement() {
     for (int deletedAt : new int[] {20, 21}) {
       JudgedItem item =

@@ -15,16 +15,35 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** The {@link Remnants} of a list of children: for each link, the first child that has it. */
+/**
+ * The {@link Remnants} of a list of children: those that have a link. The first names the parent,
+ * and the next takes its place if a late line removes it.
+ */
 record LinkingChildren(GroupSpec group) {
   /** Those children with only their links, or no list at all if there are none. */
   Fields only(Fields list, Set<Integer> links) {
-    Set<Integer> open = new HashSet<>(links);
-    Fields kept = Fields.EMPTY;
+    ChildList.Cursor none = new ChildList.Cursor(Fields.EMPTY);
+    ChildList.Builder kept = new ChildList.Builder(group, none);
+    boolean hasAny = false;
+    for (Child child : ChildList.read(ChildList.inOrder(group, list))) {
+      Fields named = FieldEdits.only(child.fields(), links);
+      if (!named.equals(Fields.EMPTY)) {
+        kept.add(Child.live(child.key(), child.version(), named));
+        hasAny = true;
+      }
+    }
+    return hasAny ? kept.build(none.header()) : Fields.EMPTY;
+  }
+
+  /** For each link, the kept child that names its parent. */
+  private List<Child> naming(Fields list) {
+    Set<Integer> open = new HashSet<>();
+    group.fields().forEach(field -> open.add(field.id()));
+    List<Child> kept = new ArrayList<>();
     for (Child child : ChildList.read(list)) {
       Fields named = FieldEdits.only(child.fields(), open);
       if (open.removeIf(link -> named.get(link) != null)) {
-        kept = with(kept, Child.live(child.key(), child.version(), named));
+        kept.add(Child.live(child.key(), child.version(), named));
       }
     }
     return kept;
@@ -41,7 +60,7 @@ record LinkingChildren(GroupSpec group) {
 
   /** The next item's list, with each kept child whose key and whose links it says nothing of. */
   Fields takingOver(Fields written, Fields kept) {
-    List<Child> unstated = new ArrayList<>(ChildList.read(kept));
+    List<Child> unstated = naming(kept);
     ChildList.read(written).forEach(own -> unstated.removeIf(old -> old.key().equals(own.key())));
     Set<Integer> open = new HashSet<>();
     group.fields().stream()

@@ -106,7 +106,7 @@ record Remnants(Step step, boolean paysLeftDebt) {
       Change.Versioned word = (Change.Versioned) change.stated();
       version = word.version();
       Fields value = step.asSent(id, valueAfter(word, before));
-      // Nothing says that a parent hides which only this value names.
+      // A kept link may move. Nothing says that a parent hides which only this value links to.
       Set<Integer> bounds = step.configuration().boundsAcrossRollback(id);
       kept =
           only(
@@ -117,6 +117,7 @@ record Remnants(Step step, boolean paysLeftDebt) {
                   field ->
                       paysLeftDebt
                           || bounds.contains(field)
+                          || (before.isRemnant() && parentIn(step.valueOf(before), field) != null)
                           || Objects.equals(
                               parentIn(value, field), parentIn(step.valueOf(before), field))));
     } else if (version == null || after.isRemnant()) {
