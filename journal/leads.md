@@ -75,7 +75,7 @@ These were read in the code, unless a run is named.
 | Kafka | A mirror that stamps records anew may let an old snapshot end a gap |
 | Debezium | A sweep reported a takedown as standing whose delete was staged too, and the letter stayed (seen once; the delete may have been waiting in `MovedRows`). Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
-| Lookups | A 404 at version 3, and only then the announcement of 2, leaves the item served (seen once). A harmless value of 2 after a 404 at 3 leaves it hidden (seen once). A hot item is asked about again every 300 ms, though nothing new was announced. The audit does not resend a throttled announcement |
+| Lookups | A hot item is asked about again every 300 ms, though nothing new was announced. The audit does not resend a throttled announcement |
 | MariaDB | A `BIGINT UNSIGNED` id above 2^63 is served as a negative number, and rows that a swapped table lacks stay served (both seen). A failed task of Debezium's leaves replies unmarked (seen) |
 | Upgrades | A key that 0.5.0 made gets no recorded meaning if its field is retyped through a 0.5.0 node. `sources resume` of a first read may do nothing in a mixed cluster |
 | The feed | Adding or moving `serve` gives no item again |

@@ -1,22 +1,28 @@
 # 404-ends-deleted-items-unread-embargo
 
-Status: open
+Status: fixed
 Rank: 2
 
-A lookup's 404 and a delete together end an unread embargo.
+A lookup's 404 and a delete together ended an unread embargo.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code, on a real node. Version 2, an embargo, was announced while the lookup was away. Then, in either order, the lookup answered 404 at 3, and the item was deleted and created again. It was served by the time of version 1.
 
-Rank 2. Kind 1. The fixes 2a719128 and f1c08a0e each hold alone, and fail together, in both orders. Not run on 0.5.0, which has neither.
+Testers also saw that an announcement of 2 after a 404 at 3 hid nothing, and that a harmless value of 2 after it left the item hidden.
 
-**Promise.** `deletes.md`: an owed time that hid the old item hides the new one, until the value arrives, its letter is discarded, or the new item has its own. `lookups.md`: after a 404 above an unread version, the group stays pending.
+## The cause
 
-**Trigger.** The group of `serve.from` has a lookup. Version 2 (an embargo) is announced while the lookup is away. Then, in either order: 3 is announced and the lookup answers 404 at 3; the item is deleted and created again.
+A delete took the debt that a 404 leaves for a connector's hold, and dropped it. A debt that a delete had left was paid by any 404, and forgotten under a higher announcement. A 404 did not keep the version of the last value, so it could not tell a late change from a resend.
 
-**Expected.** Hidden, as after either step alone, and as when 2 was fetched (`CONTROL=1`, passes). **Got.** Served, by the time of version 1. 2 of 2 runs.
+## The fix
 
-**Cause, by reading.** 404 first: the cell owes `[3,0,0,0,1]`, and the delete makes that a floor. `Holds.stampOf` reads the part of `justAbove` as a connector's hold, which `LeftDebts.hides` excludes. Delete first: `LeftDebts.unpaid` takes any `Withdraw` at or above the debt as payment.
+Living and left debts both ask `Absences.skipsUnread`, and keep the highest unread version. A 404 in a looked-up group that is judged notes its last value's version, as a parent's delete does. Late announcements and values then take that delete's path.
 
-**A fix to try.** Let `hides` accept `isJustAbove`. In `unpaid`, keep the debt if `owesBelow(absentAt)`, and note `passedOver` when `late` raises it.
+## The test
+
+`KeptToHideTest.rowThatIsGoneEndsNoDebtOfAnEarlierVersion`, with twenty more orders of events.
+
+## The cost
+
+One more version in such a cell. A late announcement below a 404 now hides its item until that value or a higher one is written, as an early one does. A withdrawal that an earlier release stored has no such version, so late changes still lose to it.

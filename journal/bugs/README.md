@@ -9,7 +9,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update is still undone by its history row. | [Case](../../testbed/open-bugs/connectors/history-row-of-table-created-later/show.py) |
 | 1 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | Through Debezium on MariaDB, a row that is deleted and inserted again within one second can stay missing, unmarked. | `DebeziumRandomMySqlTest` |
-| 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together end an unread embargo. | [Case](../../testbed/open-bugs/lookups/404-ends-deleted-items-unread-embargo/show.py) |
 | 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announce faster than its lookup answers is pending all the time. It remains of `hot-item-is-never-searchable`. | [Case](../../testbed/open-bugs/fetching/atomic-hot-item-stays-pending/show.py) |
 | 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
@@ -224,6 +223,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 1 | [writers-given-up-patch-lifts-later-takedown](writers-given-up-patch-lifts-later-takedown.md) | A patch that a Java writer had given up landed after that writer's later takedown, and lifted it. |
+| 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together ended an unread embargo. |
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turned a whole backlog of updates into dead letters that no replay mended. |
 | 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
 | 2 | [added-field-stays-empty-behind-placeholder](added-field-stays-empty-behind-placeholder.md) | A field that was added for a large column stayed empty through later updates of its row. |

@@ -17,7 +17,7 @@ Nothing remembered an unread version once the delete's own announcement had rais
 
 In a looked-up group that can hide, a cell marks the highest unread version below its debt. A parent's delete and any withdrawal ask `Cell.owesBelow`, and leave the group owed if so. The quick lookup stages the announcement if the delete is above it. A parent's late announcement is owed too.
 
-An announcement that first arrives after a 404 at a higher version still loses, since a withdrawal does not keep the version of its last value. The item was never hidden by it.
+An announcement that first arrives after a 404 at a higher version was [mended later](404-ends-deleted-items-unread-embargo.md).
 
 ## The test
 

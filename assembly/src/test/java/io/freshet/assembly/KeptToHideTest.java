@@ -403,14 +403,44 @@ class KeptToHideTest {
     }
   }
 
-  /** Each event is an announcement, a put, a delete or a "not found", with its version. */
+  /**
+   * Each event is an announcement, a put, an embargo, a delete, a "not found", or the item's delete
+   * (x) or creation, with its version.
+   */
   @ParameterizedTest
   @CsvSource({
-    "deal, a21 d21, true", "deal, a20 a21 d21, false", "deal, a21 a20 d21, false",
-        "deal, a21 d21 a20, false", "deal, a20 a21 p20 d21 a20, true",
-        "deal, a19 a20 a21 p19 d21, false",
-    "deal, a20 n21, false", "rights, a21 n21, true", "rights, a20 n21 n22, false",
-        "rights, a20 a21 n21, false", "rights, a20 n21 p22, true", "rights, a20 a21 d21, true"
+    "deal, a21 d21, true",
+    "deal, a20 a21 d21, false",
+    "deal, a21 a20 d21, false",
+    "deal, a21 d21 a20, false",
+    "deal, a20 a21 p20 d21 a20, true",
+    "deal, a19 a20 a21 p19 d21, false",
+    "deal, a20 n21, false",
+    "rights, a21 n21, true",
+    "rights, a20 n21 n22, false",
+    "rights, a20 a21 n21, false",
+    "rights, a20 n21 p22, true",
+    "rights, a20 a21 d21, true",
+    "rights, a20 a21 n21 x30 c31, false",
+    "rights, a20 a21 x30 c31 n21, false",
+    "rights, a20 x30 a21 c31 n21, false",
+    "rights, a20 x30 c31 a21 n21, false",
+    "rights, a20 x30 n21 c31 n22, false",
+    "rights, a20 x30 c31 n21 p22, true",
+    "rights, a21 x30 c31 n21, true",
+    "rights, a20 n21 x30 c31 p22, true",
+    "rights, a21 n21 a20, false",
+    "rights, p20 a21 n21 a20 a21, true",
+    "rights, a20 n21 p20, true",
+    "rights, a19 n21 a20 p19, false",
+    "rights, a19 a20 n21 p19 p20, true",
+    "rights, a20 n21 e20, false",
+    "rights, a21 n21 e20 p19, false",
+    "rights, a21 n21 e19 p20, true",
+    "rights, a20 a22 n21 n22, false",
+    "rights, a21 n21 a22 a20 n22, false",
+    "deal, a21 n21 a20, false",
+    "deal, a20 n21 p20, true"
   })
   void rowThatIsGoneEndsNoDebtOfAnEarlierVersion(String name, String events, boolean isVisible) {
     JudgedItem item =
@@ -425,7 +455,10 @@ class KeptToHideTest {
           switch (event.charAt(0)) {
             case 'a' -> new Change.Announce(ID, group, version);
             case 'p' -> new Change.Put(ID, group, version, Fields.EMPTY);
+            case 'e' -> new Change.Put(ID, group, version, Fields.of(FUTURE));
             case 'd' -> new Change.Remove(ID, group, version);
+            case 'x' -> new Change.Delete(ID, 0, version);
+            case 'c' -> new Change.Create(ID, 0, version, Fields.of("again"));
             default -> new Change.Withdraw(ID, group, item.stated(name).version(), version);
           });
     }

@@ -70,10 +70,23 @@ record Absences(Step step, Cell cell) {
       Marks settled = marks.withVersions(marks.given(), Version.max(marks.shown(), shown));
       return step.set(Outcome.APPLIED, answer, source.touched().withOwed(owed).withMarks(settled));
     }
-    if (owed == null && source.notesUnread() && cell.owesBelow(answer)) {
-      owed = Tombstones.justAbove(answer);
+    if (source.notesUnread() && !cell.isRemnant()) {
+      marks = marks.withStreamed(cell.version() == null ? Version.of(0) : lastValue(), false);
     }
-    return step.store(source.valued(answer, withRemovedInputs(kept()), owed, false, 0, marks));
+    Fields left = withRemovedInputs(kept());
+    if (!skipsUnread(answer)) {
+      return step.store(source.valued(answer, left, owed, false, 0, marks));
+    }
+    Cell owing =
+        source.valued(
+            answer, left, Version.max(owed, Tombstones.justAbove(answer)), false, 0, marks);
+    Version unread = answer.isAfter(cell.owed()) ? cell.owed() : cell.marks().passedOver();
+    return step.store(owing.withMarks(owing.marks().withPassedOver(unread)));
+  }
+
+  /** Whether a row that is missing at this version may have been a takedown that was never read. */
+  boolean skipsUnread(Version absentAt) {
+    return new SourceRules(step, cell).notesUnread() && cell.owesBelow(absentAt);
   }
 
   /** Any live write ends it, and so does a row under a later fence. */
@@ -151,6 +164,10 @@ record Absences(Step step, Cell cell) {
   /** Whether an earlier withdrawal kept fields for the sake of a ban that has ended since. */
   private boolean keepsTooMuch() {
     return step.isSince04() && !isOwner() && !kept().equals(step.valueOf(cell));
+  }
+
+  private Fields kept(Fields lastValue) {
+    return new Absences(step, cell.withFields(lastValue)).kept();
   }
 
   private Fields kept() {
@@ -270,13 +287,20 @@ record Absences(Step step, Cell cell) {
   }
 
   private @Nullable Version lastValue() {
-    return cell.marks().gone() ? cell.marks().streamed() : cell.sourceVersion();
+    return cell.marks().gone() || wasNotFound() ? cell.marks().streamed() : cell.sourceVersion();
   }
 
-  /** Whether a value that lost to a parent's removal is the last that the parent had before it. */
+  /** Such a withdrawal notes the version of the last value, unless an earlier release made it. */
+  private boolean wasNotFound() {
+    return cell.isWithdrawn()
+        && !cell.marks().gone()
+        && !cell.isRemnant()
+        && new SourceRules(step, cell).notesUnread();
+  }
+
+  /** Whether a value that lost to a parent's removal, or to a 404, is the last before it. */
   boolean isLastValue(Version version) {
-    return cell.marks().gone()
-        && keepsBans()
+    return (wasNotFound() ? lastValue() != null : (cell.marks().gone() && keepsBans()))
         && version.isAfter(lastValue())
         && requireNonNull(cell.sourceVersion()).isAfter(version);
   }
@@ -284,16 +308,25 @@ record Absences(Step step, Cell cell) {
   /** The same for an announcement, whose value can come no more; null if it changes nothing. */
   @Nullable Decision oweLastValue(Version announced) {
     if (!step.edition().isSince06()
-        || cell.owed() != null
+        || (cell.owed() != null
+            && !(awaitsLastValue() && announced.isAfter(cell.marks().passedOver())))
         || !isLastValue(announced)
-        || !keepsOwnBans(step.groupOf(cell))) {
+        || !(wasNotFound() || keepsOwnBans(step.groupOf(cell)))) {
       return null;
     }
     Version removedAt = requireNonNull(cell.sourceVersion());
     return step.set(
         Outcome.SUPERSEDED,
         removedAt,
-        new SourceRules(step, cell).touched().withOwed(Tombstones.justAbove(removedAt)));
+        new SourceRules(step, cell)
+            .touched()
+            .withOwed(Tombstones.justAbove(removedAt))
+            .withMarks(cell.marks().withPassedOver(announced)));
+  }
+
+  /** Whether all that the cell owes is the version that it has passed over. */
+  private boolean awaitsLastValue() {
+    return Holds.owesLastValue(cell) && cell.marks().passedOver() != null;
   }
 
   /** Leaves what the removal would have left, had this value come before it. */
@@ -301,15 +334,22 @@ record Absences(Step step, Cell cell) {
     SourceRules source = new SourceRules(step, cell);
     Version removedAt = requireNonNull(cell.sourceVersion());
     Fields left =
-        isBan(fields)
-            ? fields
-            : step.edition().isSince06() ? outlastingParent(fields) : Fields.EMPTY;
+        wasNotFound()
+            ? kept(fields)
+            : isBan(fields)
+                ? fields
+                : step.edition().isSince06() ? outlastingParent(fields) : Fields.EMPTY;
     Marks marks = cell.marks().withStreamed(version, false);
-    Cell after =
-        left.equals(step.valueOf(cell))
-            ? source.touched().withMarks(marks)
-            : source.valued(removedAt, left, cell.owed(), false, 0, marks);
-    return step.set(Outcome.SUPERSEDED, removedAt, after);
+    Version unread = cell.marks().passedOver();
+    boolean pays = awaitsLastValue() && !requireNonNull(unread).isAfter(version);
+    if (!pays && left.equals(step.valueOf(cell))) {
+      return step.set(Outcome.SUPERSEDED, removedAt, source.touched().withMarks(marks));
+    }
+    Cell valued = source.valued(removedAt, left, pays ? null : cell.owed(), false, 0, marks);
+    Cell after = valued.withMarks(valued.marks().withPassedOver(pays ? null : unread));
+    return wasNotFound()
+        ? step.changed(Outcome.SUPERSEDED, removedAt, requireNonNull(step.store(after).row()))
+        : step.set(Outcome.SUPERSEDED, removedAt, after);
   }
 
   /**

@@ -35,6 +35,11 @@ public final class Holds {
     return cell.owed() == null ? 0 : cell.owed().part(STAMP);
   }
 
+  /** Whether the cell's row went before an announced version of it was read. */
+  static boolean owesLastValue(Cell cell) {
+    return stampOf(cell) == 1;
+  }
+
   /** The source's version that the cell owes, apart from any hold. */
   static @Nullable Version announcedIn(Cell cell) {
     return cell.owed() == null ? null : unstamped(cell.owed());

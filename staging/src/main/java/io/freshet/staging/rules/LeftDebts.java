@@ -59,8 +59,8 @@ record LeftDebts(Step step) {
   }
 
   private Decision ofGroup(Change change, Cell cell, Function<Step, Decision> rules) {
-    Version debt =
-        Version.max(cell.hasLeftDebt() ? unpaid(cell, change) : null, late(cell, change));
+    Version unpaid = cell.hasLeftDebt() ? unpaid(cell, change) : null;
+    Version debt = Version.max(unpaid, late(cell, change));
     boolean pays = cell.hasLeftDebt() && debt == null;
     Row seen = cell.hasLeftDebt() ? step.row().with(withoutDebt(cell)) : step.row();
     Decision decision = new Remnants(step.on(seen), pays).decide(change, rules);
@@ -70,9 +70,23 @@ record LeftDebts(Step step) {
     Row row = requireNonNullElse(decision.row(), seen);
     Cell after = row.cell(cell.group());
     if (!hasNothingOfItsOwn(after)) {
-      return decision;
+      return unpaid == null ? decision : with(decision, row.with(passingOver(after, unpaid)));
     }
-    return with(decision, debt == null ? row.with(paid(after)) : owing(row, cell, debt));
+    if (debt == null) {
+      return with(decision, row.with(paid(after)));
+    }
+    Row owing = owing(row, cell, debt);
+    return with(
+        decision,
+        unpaid == null ? owing : owing.with(passingOver(owing.cell(cell.group()), unpaid)));
+  }
+
+  /** A debt that takes the place of a left one does not say that its version was read. */
+  private Cell passingOver(Cell cell, Version unread) {
+    Version debt = cell.owed();
+    return debt == null || debt.equals(unread) || !new SourceRules(step, cell).notesUnread()
+        ? cell
+        : cell.withMarks(cell.marks().withPassedOver(debt.isAfter(unread) ? unread : LOWEST));
   }
 
   private static boolean hasNothingOfItsOwn(Cell cell) {
@@ -89,7 +103,7 @@ record LeftDebts(Step step) {
     GroupSpec group = Erasures.specOf(step.configuration(), owed.group());
     return group != null
         && new Remnants(step, false).areLeftBy(group)
-        && (Holds.stampOf(owed) == 0 || isLettersHold(owed))
+        && (Holds.stampOf(owed) == 0 || Holds.owesLastValue(owed) || isLettersHold(owed))
         && step.configuration().withRollback().anyMatch(rules -> hides(rules, group, owed));
   }
 
@@ -133,7 +147,7 @@ record LeftDebts(Step step) {
   }
 
   /** What a change leaves of the cell's debt. */
-  private static @Nullable Version unpaid(Cell cell, Change change) {
+  private @Nullable Version unpaid(Cell cell, Change change) {
     long hold = Holds.stampOf(cell);
     boolean lifts =
         switch (change.unplaced()) {
@@ -156,6 +170,11 @@ record LeftDebts(Step step) {
               requireNonNull(cell.owed()).equals(examined) ? examined : absentAt;
           default -> null;
         };
+    if (read != null
+        && change.stated() instanceof Change.Withdraw
+        && new Absences(step, cell).skipsUnread(read)) {
+      return Version.max(debt, Tombstones.justAbove(read));
+    }
     return debt != null && debt.isAfter(Version.max(read, cell.statedVersion())) ? debt : null;
   }
 
@@ -183,7 +202,7 @@ record LeftDebts(Step step) {
             ? after.at(step.sequence())
             : new Remnants(step, false)
                 .remnant(group, after, after.highestShown(), read, Fields.EMPTY);
-    Marks marks = remnant.marks();
+    Marks marks = remnant.marks().withPassedOver(before.marks().passedOver());
     boolean isHold = isLettersHold(remnant.withOwed(debt));
     Version floor = Version.max(marks.given(), isHold ? LOWEST : debt);
     return row.with(

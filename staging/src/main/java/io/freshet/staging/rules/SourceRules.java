@@ -281,7 +281,8 @@ record SourceRules(Step step, Cell cell) {
     boolean isUnread =
         notesUnread()
             && !version.equals(known)
-            && version.isAfter(Version.max(stated, cell.marks().passedOver()));
+            && version.isAfter(cell.marks().passedOver())
+            && (version.isAfter(stated) || new Absences(step, cell).isLastValue(version));
     return isUnread
         ? step.set(Outcome.SUPERSEDED, requireNonNull(known), passingOver(version))
         : lose(version, known);
