@@ -16,7 +16,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
 | 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` can delete a living item. | [Case](../../testbed/open-bugs/connectors/purged-history-deletes-item-after-restore/show.py) |
-| 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that is written while a switch's index is built may lose its derived value. It remains of `switch-passes-live-backlog`. | [Case](../../testbed/open-bugs/fetching/switch-ignores-edits-during-build/show.py) |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
 | 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
 | 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
@@ -643,6 +642,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [switch-drops-stale-verdict](switch-drops-stale-verdict.md) | A switch of model served an item that only the old model had hidden. |
+| 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that was written while a switch's index was built could lose its derived value. |
 | 2 | [switch-passes-live-backlog](switch-passes-live-backlog.md) | `config switch` passed while thousands of items lacked the new model's value. |
 | 2 | [synonyms-missed-for-toys-and-wi-fi](synonyms-missed-for-toys-and-wi-fi.md) | `toys`, `keys` and `wi-fi` did not find the synonyms of `toy`, `key` and `wifi`. |
 | 2 | [synonyms-missed-in-unspaced-queries](synonyms-missed-in-unspaced-queries.md) | A Chinese or Japanese synonym worked only if the viewer typed a space beside it. |

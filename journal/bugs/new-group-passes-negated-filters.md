@@ -17,6 +17,7 @@ Such a group is added in place, so no indexed record is built again. A rule in `
 
 Give the index a mark for "has a cell" in each derived or linked group, and let `PendingFilter` and gets count an item that has the input and lacks the mark. That is a new version of the index's files, and was not tried for lack of time.
 A second index for each such addition would be simpler, but the manual promises that it applies at once.
+A third way needs no new format: open a `Doubt` with the group, let searches that negate one of its fields wait for it, and end it once the pass is in the cut. None was tried.
 
 ## The test
 

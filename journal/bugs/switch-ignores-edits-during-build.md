@@ -1,6 +1,6 @@
 # switch-ignores-edits-during-build
 
-Status: open
+Status: fixed
 Rank: 2
 
 An item that is written while a switch's index is built may lose its derived value. It remains of `switch-passes-live-backlog`.
@@ -15,12 +15,14 @@ Its fixer, a model, read it in the code and then showed it on a real node. An up
 
 ## The fix
 
-None yet. `Rebuilds.finishBuild` should ask again. For that, `--incomplete` must be stored with the build, and `config progress` must say what the switch waits for.
+A built index of a switch asks `NextValues` again, and waits. `--incomplete` is stored in the control group with the index's number, and may also be given during the wait, which `config progress` names. This begins at `upgrade finish`.
+
+An item that is written during that last check, which can take 3 s, is pending like one that is written just after the switch.
 
 ## The test
 
-`testbed/open-bugs/fetching/switch-ignores-edits-during-build`, which is expected to fail.
+`RebuildsTest`, which fails without the wait. It stands in for the condition, which only the case on a real node has shown.
 
 ## The cost
 
-None yet.
+A switch ends up to 3 s later, and waits while the new model has a backlog.

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,8 @@ public final class Rebuilds {
   private final Admin admin;
   private final Staging staging;
   private final Supplier<CompletableFuture<?>> moveCut;
+  private Function<Configuration, CompletableFuture<Boolean>> maySwitch =
+      _ -> completedFuture(true);
   private boolean advancing;
 
   /**
@@ -75,6 +78,11 @@ public final class Rebuilds {
     this.admin = admin;
     this.staging = staging;
     env.loop().repeat(TICK, this::tick);
+  }
+
+  /** Has a finished build wait for a further condition. Call it on the loop. */
+  public void switchOnlyIf(Function<Configuration, CompletableFuture<Boolean>> condition) {
+    maySwitch = condition;
   }
 
   /** What applying this text would do. It is refused if a sample of the stored values objects. */
@@ -267,9 +275,22 @@ public final class Rebuilds {
             return CompletableFuture.allOf();
           }
           return areLinksBuilt(present, target)
-              .thenCompose(
-                  built -> built ? switchOver(present, target) : CompletableFuture.allOf());
+              .thenComposeAsync(
+                  built -> built ? mayStillSwitch(present, target) : completedFuture(false),
+                  env.loop())
+              .thenCompose(may -> may ? switchOver(present, target) : CompletableFuture.allOf());
         });
+  }
+
+  /** While the condition is looked at, the new index may fall behind. */
+  private CompletableFuture<Boolean> mayStillSwitch(Configuration present, Configuration target) {
+    CompletableFuture<Boolean> answer = maySwitch.apply(present);
+    return answer.isDone()
+        ? answer
+        : answer.thenCompose(may ->
+            standing(target.index())
+                .thenApply(
+                    now -> may && now.obstacle() == null && now.shardsReady() == now.shards()));
   }
 
   /** A linked group that is added or brought back is served only once every item has it. */

@@ -88,14 +88,16 @@ public final class ConfigCommand extends CommandGroup {
       JsonNode building = change.path("building");
       return switch (change.path("state").asString()) {
         case "building" ->
-            "Building the new index: %s%%, with %s of %s shards ready.%s"
-                .formatted(
-                    building.path("percent"),
-                    building.path("shards_ready"),
-                    building.path("shards"),
-                    building.has("seconds_left")
-                        ? " About " + JobsCommand.timeLeft(building) + " left."
-                        : "");
+            building.has("awaits_values")
+                ? "The new index is built, and waits for the new model's values of edited items. `freshet config switch --incomplete` goes on without them."
+                : "Building the new index: %s%%, with %s of %s shards ready.%s"
+                    .formatted(
+                        building.path("percent"),
+                        building.path("shards_ready"),
+                        building.path("shards"),
+                        building.has("seconds_left")
+                            ? " About " + JobsCommand.timeLeft(building) + " left."
+                            : "");
         case "switching" -> "Switching to the new index.";
         default ->
             "Configuration "

@@ -1143,6 +1143,7 @@ components:
                   index: {type: integer}
                   percent: {type: integer}
                   seconds_left: {type: integer, description: Absent until this node has seen the build move.}
+                  awaits_values: {type: boolean, description: The index of a switch is built. It serves once no item would lose a value.}
                   shards_ready: {type: integer}
                   shards: {type: integer}
               next_models:

@@ -100,7 +100,13 @@ public final class ConfigRoutes {
             _ -> backend.rebuilds().planRollback().thenCompose(this::preview)),
         Route.post(
                 "/v1/config/switch",
-                call -> confirmed(call, planSwitch(call)).thenCompose(this::install))
+                call ->
+                    confirmed(call, planSwitch(call))
+                        .thenCompose(plan ->
+                            mayBePending(call)
+                                ? ModelSwitch.allowIncomplete(backend, plan)
+                                : completedFuture(plan))
+                        .thenCompose(this::install))
             .taking("reveal", "incomplete"),
         Route.post("/v1/config/switch/plan", call -> planSwitch(call).thenCompose(this::preview))
             .taking("incomplete"),
@@ -123,12 +129,15 @@ public final class ConfigRoutes {
         });
   }
 
+  private static boolean mayBePending(Call call) {
+    return "true".equals(call.parameter("incomplete"));
+  }
+
   private CompletableFuture<Plan> planSwitch(Call call) {
-    boolean mayBePending = "true".equals(call.parameter("incomplete"));
     return backend
         .admin()
         .configuration()
-        .thenCompose(present -> ModelSwitch.plan(backend, present, mayBePending));
+        .thenCompose(present -> ModelSwitch.plan(backend, present, mayBePending(call)));
   }
 
   /** A restore brings back sources that were in force, so those are not new. */
@@ -330,6 +339,9 @@ public final class ConfigRoutes {
         }
         out.writeNumberProperty("shards_ready", standing.shardsReady());
         out.writeNumberProperty("shards", standing.shards());
+        if (ModelSwitch.isUnderWay(present) && standing.shardsReady() == standing.shards()) {
+          out.writeBooleanProperty("awaits_values", true);
+        }
         out.writeEndObject();
       }
       if (!nextModels.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.admin;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.assembly.Reveals;
@@ -10,7 +11,9 @@ import io.freshet.model.config.Plan;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
 import io.freshet.server.routes.Backend;
+import io.freshet.sources.support.Stored;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,9 @@ public final class ModelSwitch {
   private static final Logger LOG = LoggerFactory.getLogger(ModelSwitch.class);
   private static final Duration TICK = Duration.ofSeconds(1);
 
+  /** The key of the last index whose switch may leave values pending. */
+  private static final String INCOMPLETE = "config/incomplete-switch";
+
   private final Backend backend;
   private CompletableFuture<?> attempt = completedFuture(true);
 
@@ -32,7 +38,48 @@ public final class ModelSwitch {
 
   public static void start(Backend backend) {
     var loop = backend.environment().loop();
-    loop.execute(() -> loop.repeat(TICK, new ModelSwitch(backend)::tick));
+    ModelSwitch models = new ModelSwitch(backend);
+    loop.execute(() -> {
+      backend.rebuilds().switchOnlyIf(models::mayEndBuild);
+      loop.repeat(TICK, models::tick);
+    });
+  }
+
+  /** Lets the build of this switch end while items owe their values. */
+  static CompletableFuture<Plan> allowIncomplete(Backend backend, Plan plan) {
+    return backend.environment().level().isSince06()
+        ? backend
+            .metadata()
+            .put(INCOMPLETE, Stored.encode(plan.target().index()))
+            .thenApply(_ -> plan)
+        : completedFuture(plan);
+  }
+
+  /** Whether the index that is being built is that of a switch. */
+  static boolean isUnderWay(Configuration present) {
+    Configuration target = present.building();
+    return target != null
+        && present.nextModels().stream().anyMatch(next -> target.servedGroup(next.id()) != null);
+  }
+
+  /** Items may have been written during the build. Release 0.5.0 stores no leave to pass them. */
+  private CompletableFuture<Boolean> mayEndBuild(Configuration present) {
+    if (!isUnderWay(present) || !backend.environment().level().isSince06()) {
+      return completedFuture(true);
+    }
+    long index = requireNonNull(present.building()).index();
+    return backend
+        .metadata()
+        .get(INCOMPLETE)
+        .thenApply(leave -> leave.isPresent() && Stored.decode(leave.get(), Long.class) == index)
+        .thenCompose(mayBePending ->
+            mayBePending
+                ? completedFuture(true)
+                : backend.sources().missingNextValues(present, false).thenApply(Optional::isEmpty))
+        .exceptionally(failure -> {
+          LOG.debug("the next models' values could not be checked", failure);
+          return false;
+        });
   }
 
   /**
