@@ -9,7 +9,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update is still undone by its history row. | [Case](../../testbed/open-bugs/connectors/history-row-of-table-created-later/show.py) |
 | 1 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | Through Debezium on MariaDB, a row that is deleted and inserted again within one second can stay missing, unmarked. | `DebeziumRandomMySqlTest` |
-| 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announce faster than its lookup answers is pending all the time. It remains of `hot-item-is-never-searchable`. | [Case](../../testbed/open-bugs/fetching/atomic-hot-item-stays-pending/show.py) |
 | 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
@@ -238,6 +237,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-revives-rows-deleted-later](as-new-revives-rows-deleted-later.md) | `replay --as-new` brought back rows that the source had deleted after their insert became a letter. |
 | 2 | [as-new-serves-old-row](as-new-serves-old-row.md) | `replay --as-new` served a row as it was before a takedown that the stream had already delivered. |
 | 2 | [as-new-serves-row-that-failover-lost](as-new-serves-row-that-failover-lost.md) | After a failover and `replay --as-new`, an item was served with an approval that the database lacked. |
+| 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announced faster than its lookup answered was pending all the time. |
 | 2 | [atomic-line-before-delete-lands-on-next-item](atomic-line-before-delete-lands-on-next-item.md) | An atomic write's lines before its delete landed on the next item, if that delete had already come by itself. No release had this. |
 | 2 | [atomic-write-parts-at-a-tombstone](atomic-write-parts-at-a-tombstone.md) | On a deleted id, a wrong `expect` was answered `deleted` and guarded nothing. A line that stood before its item's creation was lost, and its resend made the whole write `invalid`. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |

@@ -102,8 +102,7 @@ final class Intake implements Context.Writer {
   @Override
   public CompletableFuture<List<WriteResult>> write(
       Configuration configuration, Origin origin, List<? extends Change> changes) {
-    Map<Integer, Lookup> byGroup =
-        origin.bulk() || origin.isAtomic() ? Map.of() : lookups.apply(configuration);
+    Map<Integer, Lookup> byGroup = origin.bulk() ? Map.of() : lookups.apply(configuration);
     Set<ItemId> announced = new HashSet<>();
     for (Change change : changes) {
       if (change.unplaced() instanceof Change.Announce && byGroup.containsKey(change.group())) {
@@ -201,6 +200,9 @@ final class Intake implements Context.Writer {
       List<Change> sent,
       List<Change> found,
       Map<Integer, Lookup> byGroup) {
+    if (origin.isAtomic()) {
+      return stageAndPay(configuration, origin, sent, found);
+    }
     return stage(configuration, origin, found)
         .thenCompose(staged -> {
           List<WriteResult> results = new ArrayList<>(staged);
@@ -237,6 +239,28 @@ final class Intake implements Context.Writer {
                     }
                     return results;
                   });
+        });
+  }
+
+  /**
+   * An atomic write is staged as it was sent: a refused value would undo its other lines, and
+   * staging must know its copies. The debts that it makes are paid right after it, or else by their
+   * resolver.
+   */
+  private CompletableFuture<List<WriteResult>> stageAndPay(
+      Configuration configuration, Origin origin, List<Change> sent, List<Change> found) {
+    return stage(configuration, origin, sent)
+        .thenCompose(results -> {
+          List<Change> payments = new ArrayList<>();
+          for (int i = 0; i < sent.size(); i++) {
+            if (results.get(i).outcome() == Outcome.APPLIED
+                && sent.get(i).unplaced() instanceof Change.Announce
+                && found.get(i).unplaced() instanceof Change.Valued value) {
+              payments.add(value.in(found.get(i).life()));
+            }
+          }
+          return stage(configuration, Origin.fetchedLive(origin.source()), payments)
+              .handle((_, _) -> results);
         });
   }
 

@@ -8,6 +8,7 @@ import io.freshet.model.Version;
 import io.freshet.sources.resolve.HotItems;
 import io.freshet.sources.resolve.Lookup;
 import io.freshet.staging.Origin;
+import io.freshet.staging.wire.Atomicity;
 import io.freshet.testbed.load.Tasks;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +58,25 @@ class LookupOrderTest {
         rig.expect(id, "verdict", "{'state':'at" + version + "'}");
       }
       assertThat(rig.appliedTo(id)).filteredOn(Change.Announce.class::isInstance).hasSize(1);
+    });
+  }
+
+  @Test
+  void atomicAnnouncementOfAHotItemIsPaidBeforeItIsAnswered() {
+    start("url: 'SERVICE/replica/{id}'");
+    Origin atomic = Origin.live("test").with(Atomicity.ALL_OR_NONE);
+    AtomicInteger attempts = new AtomicInteger();
+    // A machine that stalls for seconds lets an item cool.
+    Rig.eventually(() -> {
+      String id = "hot" + attempts.incrementAndGet();
+      versionAt = slowly(_ -> 1);
+      announce(atomic, "verdict", 1, List.of(id));
+      rig.expect(id, "verdict", "{'state':'at1'}");
+      for (long version : List.of(2, 3, 4)) {
+        versionAt = slowly(_ -> version);
+        announce(atomic, "verdict", version, List.of(id));
+        assertThat(rig.cell(id, "verdict").version()).isEqualTo(Version.of(version));
+      }
     });
   }
 
