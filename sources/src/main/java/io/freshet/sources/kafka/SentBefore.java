@@ -13,7 +13,7 @@ import java.util.Map;
  * if another server has given the copy a higher position. The consumer's thread uses it.
  */
 final class SentBefore {
-  private record Highest(Change.Place place, long row) {}
+  private record Highest(Change.Place place, long step) {}
 
   private final Map<Map.Entry<Long, Integer>, Highest> byStreamAndTable = new HashMap<>();
 
@@ -30,6 +30,8 @@ final class SentBefore {
     event = gtid == null ? event : event.madeAt(gtids.timeOf(gtid, event.inStream()));
     Change.Place place = event.inStream();
     Map.Entry<Long, Integer> key = Map.entry(place.stream(), place.table());
+    // An update of a key is a delete and then an insert, which have one row's number.
+    long step = 2 * log.images().row() - (event.is(Trait.PRECEDES_TOMBSTONE) ? 1 : 0);
     Highest last = byStreamAndTable.get(key);
     boolean isPassed =
         last != null
@@ -37,10 +39,10 @@ final class SentBefore {
             && (last.place.wasMadeAfter(place)
                 || (event.is(Trait.OF_MARIADB)
                     && last.place.isCopyOf(place)
-                    && log.images().row() <= last.row));
+                    && step <= last.step));
     isPassed |= gtid != null && gtids.havePassed(gtid, place);
     if (!isPassed) {
-      byStreamAndTable.put(key, new Highest(place, log.images().row()));
+      byStreamAndTable.put(key, new Highest(place, step));
     }
     return reading.with(
         isPassed && !event.event().followsAHole() ? event.with(log.images().asCopy()) : event);
