@@ -76,7 +76,7 @@ These were read in the code, unless a run is named.
 | Debezium | A sweep reported a takedown as standing whose delete was staged too, and the letter stayed (seen once; the delete may have been waiting in `MovedRows`). Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 | Lookups | A hot item is asked about again every 300 ms, though nothing new was announced. The audit does not resend a throttled announcement |
-| MariaDB | A `BIGINT UNSIGNED` id above 2^63 is served as a negative number, and rows that a swapped table lacks stay served (both seen). A failed task of Debezium's leaves replies unmarked (seen) |
+| MariaDB | If a versioned table's key lacks the period's end, compaction keeps its history row and takes the living one. Only the stream's reader skips history rows: a sweep's scan, a replay and a lent partition do not. A `BIGINT UNSIGNED` id above 2^63 is served as a negative number, and rows that a swapped table lacks stay served (both seen). A failed task of Debezium's leaves replies unmarked (seen) |
 | Upgrades | A key that 0.5.0 made gets no recorded meaning if its field is retyped through a 0.5.0 node. `sources resume` of a first read may do nothing in a mixed cluster |
 | The feed | Adding or moving `serve` gives no item again |
 
@@ -89,7 +89,7 @@ These checks were changed with the fixes, and models that wrote no fix read them
 
 - The simulator's allows the link that a deleted item leaves. After one tightening it was judged as strict. Nothing requires such a link to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
 - `DebeziumTrial` was judged **looser**, twice. It has since been [rewritten](real-debezium.md#the-stricter-trial).
-- The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once. Its children change only with `-Dall.faults`, since they showed an open bug.
+- The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once.
 - The API tests' `Caller.write` was judged **weaker**: it resends, without a bound, every line that was throttled because the index was catching up.
 - `PostgresAlterTest.blockWhoseKeyIsRewrittenIsLiftedByItsDelete` no longer shows that the block stood first.
 - Nobody has checked these: `SourceGapsTest` lets a reload end the doubt of a failover, three assertions of `KafkaReloadTest` expect a question's gap, and `CompactedTopicTest` expects a withdrawal.

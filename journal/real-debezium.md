@@ -64,7 +64,7 @@ Since 0.6.0 a row may be withheld. The first checker for that was twice judged l
 | One run has neither lives nor `connect`. Each step and each search that shows an old item's row must have the mark at that moment | Upgraded sources run so |
 | A search may fail once the first connector has crashed into a second snapshot | That skips changes, as a move does. Seed 1 never does it, and seed 2 failed there |
 
-`-Dall.faults=true` adds changes of children, a start-over, a failover to a real replica, added partitions, retention, and compaction of an unread backlog. `-Dgiven` chooses the sources' settings.
+`-Dall.faults=true` adds a start-over, a failover to a real replica, added partitions, retention, and compaction of an unread backlog. `-Dgiven` chooses the sources' settings.
 
 Every run of this work is below. The code changed between them.
 

@@ -7,14 +7,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update is still undone by its history row. | [Case](../../testbed/open-bugs/connectors/history-row-of-table-created-later/show.py) |
-| 1 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | Through Debezium on MariaDB, a row that is deleted and inserted again within one second can stay missing, unmarked. | `DebeziumRandomMySqlTest` |
-| 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked. | None yet |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
 | 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
-| 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` can delete a living item. | [Case](../../testbed/open-bugs/connectors/purged-history-deletes-item-after-restore/show.py) |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
 | 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
 | 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
@@ -106,6 +102,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [former-prefix-offset-ends-first-read](former-prefix-offset-ends-first-read.md) | An offset that a deleted connector had left ended a first read. |
 | 1 | [full-disk-deletes-search-index](full-disk-deletes-search-index.md) | A full disk made a search replica delete its sound index, so a node with the only copy stopped serving reads. |
 | 1 | [harmless-debt-lifts-far-ban](harmless-debt-lifts-far-ban.md) | Editing and then deleting a creator served the videos of her banned network. |
+| 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update was undone by its history row. |
 | 1 | [history-row-undoes-takedown-on-mariadb](history-row-undoes-takedown-on-mariadb.md) | In a system-versioned table of MariaDB, an update was undone by its history row. |
 | 1 | [hung-disk-keeps-leading](hung-disk-keeps-leading.md) | A leader whose disk hung kept its leadership and refused every write, while `status` said healthy. |
 | 1 | [import-without-column-lifts-takedown](import-without-column-lifts-takedown.md) | An import whose file lacked a column cleared that field, lifted takedowns, and exited 0. |
@@ -154,6 +151,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [pooled-lookups-swap-answers](pooled-lookups-swap-answers.md) | Behind PgBouncer in transaction mode one SQL lookup got another's rows, so blocked items were served. |
 | 1 | [protobuf-entries-change-shape-and-lift-takedown](protobuf-entries-change-shape-and-lift-takedown.md) | The first fix for Protobuf lists of entries turned an object into an array, so a path into it emptied and lifted a takedown. |
 | 1 | [read-that-an-earlier-release-noted-is-believed](read-that-an-earlier-release-noted-is-believed.md) | A topic of takedowns that 0.5.0 had wrongly taken for read stayed so after an upgrade or a restore. |
+| 1 | [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md) | On MariaDB, a row stayed missing if an update gave it a key that was deleted in the same second. No release had this. |
 | 1 | [rederive-resume-skips-items](rederive-resume-skips-items.md) | A restart during a new derivation skipped a random part of the shard, for good and in silence. |
 | 1 | [refused-atomic-write-lands-later](refused-atomic-write-lands-later.md) | An atomic write that was answered `conflict` was half applied later, and lifted takedowns. |
 | 1 | [reinsert-loses-groups](reinsert-loses-groups.md) | A row that was inserted under a deleted id lost every group that is listed before the owner. |
@@ -263,6 +261,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [catch-up-waits-on-a-cut-link](catch-up-waits-on-a-cut-link.md) | With one assembler, a catch-up that went into a freshly cut link kept its shard's changes from becoming searchable until its timeout of 15 s. |
 | 2 | [change-of-network-passes-takedowns](change-of-network-passes-takedowns.md) | A creator's move out of a banned network overtook the takedowns that came before it. |
 | 2 | [change-waits-behind-snapshot-after-move](change-waits-behind-snapshot-after-move.md) | After a MySQL database moved, a change could wait behind the new snapshot for as long as its partition was quiet, and its item was withheld meanwhile. |
+| 2 | [child-is-lost-after-move-to-lower-log](child-is-lost-after-move-to-lower-log.md) | On MariaDB, a child that took the key of a deleted one could stay missing. |
 | 2 | [children-answered-deleted-land-on-new-item](children-answered-deleted-land-on-new-item.md) | Children that were answered `deleted` landed on the id's next item when they were sent again. |
 | 2 | [children-cannot-be-corrected](children-cannot-be-corrected.md) | A mistyped version of children could not be corrected, so all later blocks were dropped. |
 | 2 | [children-cannot-name-a-life](children-cannot-name-a-life.md) | A line of children refused the `life` that the manual allows. |
@@ -515,6 +514,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [protobuf-list-of-entries-loses-values](protobuf-list-of-entries-loses-values.md) | A Protobuf list of messages whose name ends in `Entry` lost all but the last value of each key. |
+| 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` could delete a living item. |
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
 | 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited. |

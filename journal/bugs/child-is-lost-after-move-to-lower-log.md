@@ -1,6 +1,6 @@
 # child-is-lost-after-move-to-lower-log
 
-Status: open
+Status: fixed
 Rank: 2
 
 After a database moves to lower positions, a child that returns to a former item can be missing there, unmarked.
@@ -11,15 +11,16 @@ After a database moves to lower positions, a child that returns to a former item
 
 ## The cause
 
-The item's list kept the child's tombstone at a version of the old log, while other children had versions of the new one. So the own row's version seems to have gone back. Where is not traced.
+It needs no move: two runs of two lost a child without one, each inserted in the second of its key's delete. That is [recreated-item-missing-in-mariadb-trial](recreated-item-missing-in-mariadb-trial.md).
+A lost insert also explains the old tombstone in the first run's list. That run's topics were not kept, so this is inferred.
 
 ## The fix
 
-None has been tried.
+The same.
 
 ## The test
 
-`DebeziumTrial` with `-Dall.faults=true`, in some runs. Its children change only then, until this is fixed. `DebeziumKeysTest.childReturnsToItsFormerItemAfterAMoveToALowerLog` tried to force it with PostgreSQL's events, and passes.
+`DebeziumKeysTest.rowTakesAKeyThatWasFreedInTheSameSecond`. The children of `DebeziumTrial` now change in every run.
 
 ## The cost
 

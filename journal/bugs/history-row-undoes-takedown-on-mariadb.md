@@ -18,7 +18,7 @@ MariaDB adds the end of a row's period to the key, and logs each update with an 
 A living row ends at the server's last time, and such a key marks its topic for good (`HistoryRows`). There, events under any other end are dropped, and a change to such a key is a delete.
 A letter for every second row of an id was not built: it would have made each update of such a table a letter.
 
-The mark is not in backups. After a restore or an upgrade, the first event of a living row sets it again.
+After an upgrade, the first event of a living row sets the mark.
 
 ## The test
 

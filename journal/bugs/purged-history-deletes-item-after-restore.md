@@ -1,6 +1,6 @@
 # purged-history-deletes-item-after-restore
 
-Status: open
+Status: fixed
 Rank: 2
 
 After a restore, MariaDB's `DELETE HISTORY` can delete a living item.
@@ -15,12 +15,12 @@ The mark of a system-versioned table is not in backups.
 
 ## The fix
 
-None has been tried. Add the mark to `SavedSnapshots`.
+`SavedSnapshots` holds the column that ends the period.
 
 ## The test
 
-Its case in `testbed/open-bugs/connectors`.
+`DebeziumKeysTest.purgeOfHistoryDeletesNothingAfterARestore`
 
 ## The cost
 
-None.
+One more key in a backup.

@@ -3,9 +3,11 @@ package io.freshet.sources.kafka;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Secrets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -59,6 +61,23 @@ final class Bases implements AutoCloseable {
   }
 
   private Fate fateOfAny(TopicPartition partition, long first, long last) {
+    return fateOfAny(partition, first, last, _ -> {});
+  }
+
+  /** Null if the offset before this event's has none. */
+  @Nullable KafkaEvent eventBefore(KafkaEvent later) {
+    List<KafkaEvent> found = new ArrayList<>();
+    long offset = later.offset() - 1;
+    TopicPartition partition = new TopicPartition(later.topic(), later.partition());
+    var _ = fateOfAny(partition, offset, offset, each -> found.add(source.eventOf(each, secrets)));
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  private Fate fateOfAny(
+      TopicPartition partition,
+      long first,
+      long last,
+      Consumer<ConsumerRecord<byte[], byte[]>> ifPresent) {
     if (consumer == null) {
       consumer = source.connectAlone(secrets, SMALL_FETCHES);
     }
@@ -71,6 +90,9 @@ final class Bases implements AutoCloseable {
             consumer.poll(Duration.ofMillis(100)).records(partition);
         if (consumer.position(partition) > last || !records.isEmpty()) {
           boolean isThere = !records.isEmpty() && records.getFirst().offset() <= last;
+          if (isThere) {
+            ifPresent.accept(records.getFirst());
+          }
           return isThere ? Fate.PRESENT : Fate.COMPACTED;
         }
       }

@@ -258,6 +258,11 @@ final class Progress {
     }
   }
 
+  /** Notes an event that is skipped. If it is a delete, so is its tombstone. */
+  void expectTombstoneOf(ReadEvent skipped) {
+    deletedKey = skipped.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(skipped.event().key()) : 0;
+  }
+
   /** Whether a tombstone with this key only repeats the delete before it. */
   boolean hasJustDeleted(byte @Nullable [] key) {
     return deletedKey == hash(key);

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * A source's {@link SnapshotLog}, {@link ChildTables} and vouched settings in a backup. It names
- * only places in topics, so a restored cluster of any shape goes on with it as after a restart.
+ * A source's {@link SnapshotLog}, {@link ChildTables}, {@link HistoryRows.Ends} and vouched
+ * settings in a backup. It names only places in topics, so a restored cluster of any shape goes on
+ * with it as after a restart.
  */
 public final class SavedSnapshots {
   /**
@@ -22,7 +23,8 @@ public final class SavedSnapshots {
       Map<String, SnapshotLog.Table> tables,
       @Nullable Long givenUp,
       @Nullable ChildTables children,
-      @Nullable String vouched) {}
+      @Nullable String vouched,
+      HistoryRows.@Nullable Ends ends) {}
 
   private SavedSnapshots() {}
 
@@ -32,12 +34,13 @@ public final class SavedSnapshots {
         SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(source, group.id()));
     ChildTables children = ChildTables.stored(context, group.id()).get();
     String vouched = ConnectWatch.vouched(context, source).get();
-    if (tables.isEmpty() && children == null && vouched == null) {
+    HistoryRows.Ends ends = HistoryRows.Ends.stored(context, group.id()).get();
+    if (tables.isEmpty() && children == null && vouched == null && ends == null) {
       return Optional.empty();
     }
     Long givenUp = UnendedSnapshot.givenUp(context, source, group.id()).get();
     return Optional.of(
-        Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp, children, vouched)));
+        Json.MAPPER.valueToTree(new Saved(group.name(), tables, givenUp, children, vouched, ends)));
   }
 
   public static void restore(Context context, String source, GroupSpec group, JsonNode value)
@@ -52,6 +55,10 @@ public final class SavedSnapshots {
       ChildTables.stored(context, group.id())
           .update(now ->
               now != null && now.tables().size() > children.tables().size() ? now : children);
+    }
+    HistoryRows.Ends ends = saved.ends();
+    if (ends != null) {
+      HistoryRows.Ends.stored(context, group.id()).update(ends::addedTo);
     }
     String vouched = saved.vouched();
     if (vouched != null) {

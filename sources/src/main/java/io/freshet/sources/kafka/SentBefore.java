@@ -37,9 +37,7 @@ final class SentBefore {
         last != null
             && last.place.liesBefore(place)
             && (last.place.wasMadeAfter(place)
-                || (event.is(Trait.OF_MARIADB)
-                    && last.place.isCopyOf(place)
-                    && step <= last.step));
+                || (event.is(Trait.OF_MARIADB) && last.place.isCopyOf(place) && step <= last.step));
     isPassed |= gtid != null && gtids.havePassed(gtid, place);
     if (!isPassed) {
       byStreamAndTable.put(key, new Highest(place, step));

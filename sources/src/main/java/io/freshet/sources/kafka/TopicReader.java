@@ -108,13 +108,13 @@ final class TopicReader {
     sink = new Sink(context, Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
     outages = new ConnectOutages(source, activity.secrets());
-    historyRows = new HistoryRows(source, context);
     movedRows = new MovedRows(source, MAX_WAITING_BYTES);
     withheld = new WithheldRows(context, activity, sink);
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES, withheld::mayHide);
     lateRows = new LateRows(source, context, activity, sweeper, sink);
     bases = new Bases(source, activity.secrets());
 
+    historyRows = new HistoryRows(source, context, bases);
     limit = new PollLimit(source.pollsMany());
     Map<String, String> settings = new HashMap<>(limit.settings());
     settings.put("group.id", source.groupId(context));
@@ -159,7 +159,7 @@ final class TopicReader {
             sink,
             behindSnapshot.isEmpty()
                 && safeOffsets.holdsNoneBack()
-                && !historyRows.hasMetAny()
+                && !historyRows.mayHaveMetAny()
                 && !sweeper.mayHaveNamelessDeletes());
         if (skippedFrom.isEmpty()) {
           commits.passOnNowAndThen(staged, this::offsets);
@@ -340,6 +340,7 @@ final class TopicReader {
       throws InterruptedException {
     Reading living = historyRows.ofLivingRows(decoded.reading());
     if (living == null) {
+      at.expectTombstoneOf((ReadEvent) decoded.reading().event());
       return;
     }
     KafkaEvent event = ((ReadEvent) living.event()).event();

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rows whose keys, ids or tables change. The events are as PostgreSQL's connector sends them. */
 class DebeziumKeysTest extends KafkaFixture {
@@ -36,6 +35,9 @@ class DebeziumKeysTest extends KafkaFixture {
   private static final String CHILDREN =
       "group: tags, format: debezium, many: true, paths: {id: after.video}";
   private static final String KEPT = "{'tags':'kept'}";
+  private static final String BEGUN = "'id':'a','title':'%s','start':'2026-01-01T09:00:00Z'";
+  private static final String LIVING = BEGUN + ",'end':'2038-01-19T03:14:07.999999Z'";
+  private static final String ENDED = BEGUN + ",'end':'2026-01-01T10:00:00.5Z'";
 
   private long lsn = 100;
   private long transaction = 1;
@@ -288,21 +290,71 @@ class DebeziumKeysTest extends KafkaFixture {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "history-row-of-table-created-later",
-      withExceptions = AssertionError.class)
-  void historyRowIsNoChangeThoughItsKeyLacksItsEnd() {
-    String row = "'id':'a','title':'%s','end':'%s'";
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyRowIsNoChangeThoughItsKeyLacksItsEnd(boolean restartsBetween) {
     connector = "mariadb";
     start(OWNER);
+    post(event(0, "c", "{'id':'a'}", LIVING.formatted("old")));
+    update(LIVING.formatted("old"), LIVING.formatted("new"));
+    if (restartsBetween) {
+      settle();
+      restart(yaml(OWNER));
+    }
+    post(event(0, "c", "{'id':'a'}", ENDED.formatted("old")));
+    post(event(0, "d", "{'id':'a'}", ENDED.formatted("old")));
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
 
-    post(event(0, "c", "{'id':'a'}", row.formatted("old", "2038-01-19T03:14:07.999999Z")));
-    post(event(0, "u", "{'id':'a'}", row.formatted("new", "2038-01-19T03:14:07.999999Z")));
-    post(event(0, "c", "{'id':'a'}", row.formatted("old", "2026-01-01T10:00:00.5Z")));
+    update(LIVING.formatted("new"), ENDED.formatted("new"));
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
+  }
+
+  @Test
+  void endOfAPeriodWithholdsItsRowUntilTheTableIsKnownToBeVersioned() {
+    connector = "mariadb";
+    start(OWNER);
+    post(event(0, "c", "{'id':'a'}", LIVING.formatted("old")));
+    update(LIVING.formatted("old"), ENDED.formatted("old"));
     settle();
 
-    assertThat(rig.shown("a", "catalog")).doesNotContain("old");
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.letters("events")).hasSize(1);
+  }
+
+  @Test
+  void purgeOfHistoryDeletesNothingAfterARestore() throws Exception {
+    connector = "mariadb";
+    start(OWNER);
+    post(event(0, "c", "{'id':'a','end':'2038-01-19T03:14:07.999999Z'}", LIVING.formatted("new")));
+    settle();
+    rig.stop();
+    var saved = rig.sources.backups().snapshots("events").orElseThrow();
+    rig.node.metadata().delete("sources/period-ends/" + rig.group("catalog")).join();
+    rig.sources.backups().restoreSnapshots("events", saved);
+    rig.start();
+
+    post(event(1, "d", "{'id':'a','end':'2026-01-01T10:00:00.5Z'}", ENDED.formatted("old")));
+    settle();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'new'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowTakesAKeyThatWasFreedInTheSameSecond(boolean isChild) {
+    String event =
+        "{'op':'%s','%s':{'id':'%s','video':'b','title':'%4$s','tags':'%4$s'},"
+            + "'source':{'connector':'mariadb','file':'b.1','pos':%5$d,'row':0,'ts_ms':1000}}";
+    start(isChild ? CHILDREN : OWNER);
+    send(0, "{'id':'a'}", event.formatted("c", "after", "a", "moved", 100));
+    send(0, "{'id':'b'}", event.formatted("c", "after", "b", "old", 200));
+    send(0, "{'id':'b'}", event.formatted("d", "before", "b", "old", 300));
+    send(0, "{'id':'a'}", event.formatted("d", "before", "a", "moved", 400));
+    send(0, "{'id':'b'}", event.formatted("c", "after", "b", "moved", 400));
+    settle();
+
+    assertThat(rig.shown("b", isChild ? "tags" : "catalog")).containsOnlyOnce("moved");
   }
 
   @Test
@@ -610,6 +662,11 @@ class DebeziumKeysTest extends KafkaFixture {
                 transaction,
                 connector);
     return new ProducerRecord<>(into, partition, key.replace('\'', '"'), value.replace('\'', '"'));
+  }
+
+  private void update(String before, String after) {
+    var event = event(0, "u", "{'id':'a'}", after);
+    send(0, event.key(), "{'before':{" + before + "}," + event.value().substring(1));
   }
 
   /** Sends it, and after a delete its tombstone. */

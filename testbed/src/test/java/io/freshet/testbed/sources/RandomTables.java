@@ -145,8 +145,7 @@ final class RandomTables implements AutoCloseable {
         default -> write(session, ITEMS, id, born);
       }
     }
-    // The open bug child-is-lost-after-move-to-lower-log shows only in some runs.
-    if (Boolean.getBoolean("all.faults") && session.equals(sessions.getFirst())) {
+    if (session.equals(sessions.getFirst())) {
       session.execute(children.change());
     }
     if (random.nextBoolean()) {
