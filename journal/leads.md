@@ -119,3 +119,17 @@ large messages or TLS through a node that carries an assembler's.
 - A change of configuration or a split makes a new `Pause` and `Budget`, so a `Retry-After` is forgotten.
 - While 256 parents spread, `ParentSpreader.openLiveParents` takes a parent that a bulk job announced for a live one.
 - On saturated cores, `all-at-once` twice went on with its bulk job while live changes fell 39 s or more behind.
+
+## Untried ideas for open bugs, and later leads
+
+All come from reading.
+
+| For | Idea |
+|---|---|
+| `offline-partition-stops-snapshot-rows` | `TopicReader.sumOfOldestOffsets` asks about the partition without a leader. Give -1 unless all partitions are held, since 0 counts as proof |
+| `fenced-import-lifts-later-takedown` | `Places.confirmed` keeps the old `writtenAt`, which `SourceRules.correct` compares with the fence. Advance it, and delete `Sources.hiddenAmong` and `ReloadedRows.mayOverrule` |
+| `complete-import-keeps-rows-from-truncation` | `UnorderedRows.overruling` corrects equal rows too, which drops `valueAt` |
+| `plain-delete-makes-cluster-unhealthy` | `DebtIndex.oldestNanos` counts the hold of `MovedRows` as an overdue debt |
+| Certificates | `Authority.issue` checks neither the authority's expiry nor that its key fits |
+| Erasure | `SearchReplicas.unclean` forgets a dropped replica before its worker has deleted the files |
+| Suggestions | Each shard sends four spellings, so the best of all may be missed |

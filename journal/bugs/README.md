@@ -11,6 +11,10 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
 | 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
+| 2 | [newer-life-overtakes-throttled-lines](newer-life-overtakes-throttled-lines.md) | A hidden item of a newer life passes its request's throttled lines, and is then served with the old item's approval. | [Case](../../testbed/open-bugs/core/newer-life-overtakes-throttled-lines/show.py) |
+| 2 | [atomic-lines-pass-a-newer-life](atomic-lines-pass-a-newer-life.md) | An atomic write that begins two lives of a deleted id gives the first one's approval to the second. | [Case](../../testbed/open-bugs/core/atomic-lines-pass-a-newer-life/show.py) |
+| 2 | [late-expiry-of-older-life-is-dropped](late-expiry-of-older-life-is-dropped.md) | An older life's embargo or expiry binds the id's next item only if it arrives first. | [Case](../../testbed/open-bugs/core/late-expiry-of-older-life-is-dropped/show.py) |
+| 2 | [next-item-forgets-refused-row](next-item-forgets-refused-row.md) | If a row of PostgreSQL is a dead letter, and its id is deleted and created again over HTTP, the new item's group is absent and not pending. | [Case](../../testbed/open-bugs/connectors/next-item-forgets-refused-row/show.py) |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
 | 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
 | 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
