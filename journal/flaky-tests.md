@@ -46,3 +46,9 @@ In `DriverTest`, six queries of a rehearsal failed, which had taken 177 s in pla
 
 `ErasureOfEverythingTest` failed in 3 of 17 runs by [an open bug](bugs/next-item-forgets-refused-row.md). Its set-up now updates the refused rows once more, which avoids that bug.
 Its assertions are the same. Nobody else has checked that change. Remove the update with the bug's fix.
+
+## A server that was ended twice
+
+One run of `DebeziumTrial` hung while it closed a PostgreSQL that a move had closed minutes before. Its process id had gone to another program's thread, and `Process.onExit` waits for whatever has the id.
+`Process.descendants` goes by the id too, so `ServerProcess` could have killed a stranger's children, such as another test's servers. That was read in the JDK's source, and not seen.
+With 32,768 ids, a busy machine uses them all within minutes. `ServerProcess`, `PeerProcesses` and `HelmChartTest` now leave a process alone once it has ended. No test forces an id's reuse.

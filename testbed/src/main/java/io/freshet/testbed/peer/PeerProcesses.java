@@ -99,6 +99,6 @@ final class PeerProcesses implements AutoCloseable {
   @Override
   public void close() {
     processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
+    processes.stream().filter(Process::isAlive).forEach(process -> process.onExit().join());
   }
 }

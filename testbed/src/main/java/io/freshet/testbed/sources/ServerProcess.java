@@ -93,7 +93,8 @@ public final class ServerProcess implements AutoCloseable {
   /** Ends the server and its children as {@code kill -9} does. */
   void kill() {
     Process running = process;
-    if (running != null) {
+    // The id of one that has ended may be a stranger's by now, and the calls below go by the id.
+    if (running != null && running.isAlive()) {
       List<ProcessHandle> family =
           Stream.concat(Stream.of(running.toHandle()), running.descendants()).toList();
       family.forEach(ProcessHandle::destroyForcibly);

@@ -133,7 +133,10 @@ class HelmChartTest {
   }
 
   private void kill(String pod) {
-    running.get(pod).destroyForcibly().onExit().join();
+    Process process = running.get(pod);
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private String untilItWorks(Object... arguments) throws Exception {
