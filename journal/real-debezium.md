@@ -79,4 +79,4 @@ Every run of this work is below. The code changed between them.
 | 5, MariaDB, all faults | 1 | 1: a needless question after a failover |
 | 5 on MySQL and 6 on MariaDB, all faults | 0 | 4: the trial's own errors |
 | 7 on PostgreSQL and 8 on MySQL, all faults | 2, after the fix | 2: [a takedown that stayed](bugs/lifted-takedown-hides-next-life-after-snapshot.md) |
-| 9, PostgreSQL, all faults | 0 | 1: a letter about a takedown whose delete was staged |
+| 9, PostgreSQL, all faults | 0 | 1: [a letter about a takedown whose delete was staged](bugs/sweep-passes-waiting-delete.md) |

@@ -644,6 +644,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [sweep-ends-debt-of-too-long-list](sweep-ends-debt-of-too-long-list.md) | A sweep emptied a list that the snapshot had found too long, and ended its debt. The item was then served, although its table had blocks for it. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
+| 2 | [sweep-passes-waiting-delete](sweep-passes-waiting-delete.md) | A sweep reported a takedown as standing while its delete was waiting, and the letter stayed. After a truncation the delete was refused too, so the item stayed hidden. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
 | 2 | [switch-drops-stale-verdict](switch-drops-stale-verdict.md) | A switch of model served an item that only the old model had hidden. |
 | 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that was written while a switch's index was built could lose its derived value. |

@@ -28,7 +28,12 @@ import org.slf4j.LoggerFactory;
  * topics, from a snapshot of Debezium's, or from its group's lookup. Each ends in a sweep, and then
  * ends the gaps that it has made up for. The {@link Sweeper}'s thread uses it.
  */
-record Reloads(KafkaSource source, Context context, Activity activity, Questions questions) {
+record Reloads(
+    KafkaSource source,
+    Context context,
+    Activity activity,
+    Questions questions,
+    StandingTakedowns takedowns) {
   private static final Logger LOG = LoggerFactory.getLogger(Reloads.class);
   private static final String COMPACTION_GAP = "compacted:";
 
@@ -54,11 +59,6 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
     NOTHING_DONE,
     OTHER_WRITERS_LEFT,
     DONE
-  }
-
-  Sweep sweep(Evidence evidence) {
-    return new Sweep(
-        context, activity, source.group, evidence, new StandingTakedowns(context, activity));
   }
 
   void openCompactionGap(TopicPartition partition, long offset) throws InterruptedException {
@@ -181,7 +181,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
       Trust trust = approved ? Trust.APPROVED : isWhole ? Trust.UNLESS_MOST_ARE_GONE : Trust.NONE;
       Evidence evidence =
           topic.ofSnapshot(snapshot, extent, extent.beginsTheTopic() && open.isEmpty());
-      Sweep sweep = sweep(evidence);
+      Sweep sweep = takedowns.sweep(evidence);
       Sweep.Tally tally = approved ? null : sweep.run(Sweep.Scope.NOTHING);
       // A takedown that the gap has lost has no stored row that could be missed.
       boolean mayLackTakedowns =
@@ -278,7 +278,7 @@ record Reloads(KafkaSource source, Context context, Activity activity, Questions
 
   private Result settle(Evidence evidence, Trust trust, String name, String where)
       throws InterruptedException {
-    Sweep sweep = sweep(evidence);
+    Sweep sweep = takedowns.sweep(evidence);
     return settle(
         sweep, trust == Trust.APPROVED ? null : sweep.run(Sweep.Scope.NOTHING), trust, name, where);
   }

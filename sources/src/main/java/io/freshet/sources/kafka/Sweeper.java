@@ -35,6 +35,7 @@ final class Sweeper {
   private static final int PAGE = 100;
 
   final SnapshotLog snapshots;
+  final StandingTakedowns takedowns;
 
   private final KafkaSource source;
   private final Context context;
@@ -71,7 +72,8 @@ final class Sweeper {
     this.activity = activity;
     this.gaps = gaps;
     questions = new Questions(context, activity, gaps, source.group.name());
-    reloads = new Reloads(source, context, activity, questions);
+    takedowns = new StandingTakedowns(context, activity, source.group);
+    reloads = new Reloads(source, context, activity, questions, takedowns);
     letters = new DeadLetters(context, activity);
     snapshots = new SnapshotLog(source, context, this::noteChores);
     startOvers = new StartOvers(reloads, snapshots);
@@ -139,7 +141,7 @@ final class Sweeper {
   void sweepUnder(Floors.Floor floor, Set<ItemId> ids, Topics topics) throws InterruptedException {
     Truncation truncation = Truncation.of(floor, epochs.beganAt(), source, topics);
     endLetters(truncation);
-    reloads.sweep(truncation).runOver(ids);
+    takedowns.sweepOver(truncation, ids);
   }
 
   /** What it has yet to do; null if nothing. */
@@ -174,6 +176,7 @@ final class Sweeper {
         mayBeAsking |= settlePostponed();
         mayBeAsking |= reloads.fromLookup();
         mayBeAsking |= source.isDebezium && startOvers.review(this);
+        takedowns.review();
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
     }
@@ -321,7 +324,7 @@ final class Sweeper {
     }
     endLetters(truncation);
     Sweep.Tally tally =
-        reloads.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
+        takedowns.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
     if (!approved && tally.unsure() > 0) {
       questions.askAboutTruncation(event);
       new RowsOfOtherNames(source, context, activity).withhold(truncation);

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.freshet.model.Change;
+import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -86,6 +90,7 @@ final class TopicReader {
   /** With those that have no leader, and are not read. */
   private List<TopicPartition> partitions = List.of();
 
+  private Set<ItemId> waitingDeletes = Set.of();
   private boolean hasReportedCompaction;
   private boolean mustPollFewer;
 
@@ -440,7 +445,28 @@ final class TopicReader {
     withheld.holdForGood(movedRows.takeOverflow());
     withheld.holdOnly(Stream.concat(movedRows.waiting().stream(), due.stream()).toList());
     withheld.holdForGood(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
+    if (Sweep.mayHide(context, source.group)) {
+      tellOfWaitingDeletes(Stream.concat(movedRows.waiting().stream(), behind.stream()).toList());
+    }
     return due.size() == behind.size() && sharedKeys.waiting().isEmpty();
+  }
+
+  /** The sweeper takes a withheld change for staged, so it must know which of them end a row. */
+  private void tellOfWaitingDeletes(List<Reading> waiting) throws InterruptedException {
+    Set<ItemId> ids = new HashSet<>();
+    for (Reading reading : waiting) {
+      ItemId id = requireNonNull(reading.target()).id();
+      if (reading.change() instanceof Change.Remove) {
+        ids.add(id);
+      } else {
+        ids.remove(id);
+      }
+    }
+    if (!ids.containsAll(waitingDeletes)) {
+      sink.flush();
+    }
+    waitingDeletes = ids;
+    sweeper.takedowns.noteWaitingDeletes(ids, !movedRows.firstOverflown().isEmpty());
   }
 
   private void stageUnlessKeyIsTaken(List<Reading> readings, Topics topics)
