@@ -10,7 +10,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
-| 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing is absent, and not pending, until its first pass reaches an item. A negated filter lets that item through, and the reply has no mark. | [Case](../../testbed/open-bugs/answers/new-group-passes-negated-filters/show.py) |
 | 2 | [newer-life-overtakes-throttled-lines](newer-life-overtakes-throttled-lines.md) | A hidden item of a newer life passes its request's throttled lines, and is then served with the old item's approval. | [Case](../../testbed/open-bugs/core/newer-life-overtakes-throttled-lines/show.py) |
 | 2 | [atomic-lines-pass-a-newer-life](atomic-lines-pass-a-newer-life.md) | An atomic write that begins two lives of a deleted id gives the first one's approval to the second. | [Case](../../testbed/open-bugs/core/atomic-lines-pass-a-newer-life/show.py) |
 | 2 | [late-expiry-of-older-life-is-dropped](late-expiry-of-older-life-is-dropped.md) | An older life's embargo or expiry binds the id's next item only if it arrives first. | [Case](../../testbed/open-bugs/core/late-expiry-of-older-life-is-dropped/show.py) |
@@ -471,6 +470,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [network-change-hides-videos-unmarked](network-change-hides-videos-unmarked.md) | After a large creator changed networks, unmarked replies lacked many of her videos. |
 | 2 | [new-backup-command-hides-points-from-old-cluster](new-backup-command-hides-points-from-old-cluster.md) | When this release's `backup` copied a cluster of 0.3.0, that release's `restore` saw only the first point, and after `--keep-days` none. |
 | 2 | [new-child-key-after-upgrade-keeps-deleted-children](new-child-key-after-upgrade-keeps-deleted-children.md) | In an upgraded cluster, a child table's new primary key still left deleted children served. |
+| 2 | [new-group-passes-negated-filters](new-group-passes-negated-filters.md) | A derived or linked group that hides nothing was absent, and not pending, until its first pass reached an item. A negated filter let that item through, and the reply had no mark. |
 | 2 | [new-hide-rule-misses-reused-id](new-hide-rule-misses-reused-id.md) | If a table's group got its `hide_when` after an item was deleted, the id's next item never got its row in that table. |
 | 2 | [new-life-loses-to-old-takedown](new-life-loses-to-old-takedown.md) | If a group that can hide starts its versions again for each life, a new item's harmless value loses to the old item's takedown, and does not return when that is lifted. |
 | 2 | [new-link-token-misses-items](new-link-token-misses-items.md) | After a linked group was added, a ban's token was satisfied while nearly all the creator's items were still served. |

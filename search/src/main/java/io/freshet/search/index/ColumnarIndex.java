@@ -9,6 +9,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.level.Release;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
@@ -145,7 +146,11 @@ final class ColumnarIndex implements ShardIndex {
     records = new RecordStore(space, node.keeper::isCacheFull);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
-    fields = new FieldIndexes(space, vectors, records.words().vocabulary(), node.overlayBudget(0));
+    PendingGroups pending =
+        new PendingGroups(columns, () -> node.level.getAsInt() >= Release.LEVEL_06);
+    fields =
+        new FieldIndexes(
+            space, vectors, records.words().vocabulary(), pending, node.overlayBudget(0));
     writer = new RecordIndexer(records, fields);
     try {
       vectors.open(description == null ? null : description.sized());
@@ -251,6 +256,9 @@ final class ColumnarIndex implements ShardIndex {
   /** Between generations, which is when a checkpoint can be taken. */
   private void upkeepAtRest() throws IOException {
     upkeepNanos = node.nanoTime.getAsLong();
+    if (inherited == null) {
+      fields.pending.sweepSome(records);
+    }
     upkeep();
     if (upkeepNanos - measuredAt >= BETWEEN_MEASURES.toNanos()) {
       measuredAt = upkeepNanos;

@@ -254,6 +254,11 @@ final class ColumnarView implements SearchView {
     return read(() -> records.at(ordinal, snapshot).value(group));
   }
 
+  boolean awaits(int ordinal, int group, FirstPasses passes) {
+    StoredRecord stored = records.at(ordinal, snapshot);
+    return read(() -> passes.isAwaited(group, stored::cell, stored::value));
+  }
+
   /** Tells the writer of damage that a query finds, so that the replica is rebuilt. */
   private <T extends @Nullable Object> T read(Supplier<T> fromRecords) {
     try {

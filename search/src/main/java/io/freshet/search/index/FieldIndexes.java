@@ -60,7 +60,7 @@ final class FieldIndexes implements Closeable {
       Column textLocations,
       ImmutableMap<FieldRef, NumberColumn> numbers,
       ImmutableMap<FieldRef, KeywordIndex.View> keywords,
-      ImmutableMap<Integer, Column> pending,
+      PendingGroups.View pending,
       FilterCache.View filters,
       ForeignDocs foreign) {}
 
@@ -141,12 +141,17 @@ final class FieldIndexes implements Closeable {
   private int owner;
   private ImmutableIntArray textFields = ImmutableIntArray.of();
 
-  FieldIndexes(Workspace space, VectorIndex vectors, Vocabulary vocabulary, long overlayBudget) {
+  FieldIndexes(
+      Workspace space,
+      VectorIndex vectors,
+      Vocabulary vocabulary,
+      PendingGroups pending,
+      long overlayBudget) {
     this.vocabulary = vocabulary;
     overlays = new Overlays(termIndexes, overlayBudget);
     this.space = space;
     this.vectors = vectors;
-    pending = new PendingGroups(space.columns());
+    this.pending = pending;
     hidden = space.columns().column("hidden");
     filters = new FilterCache(space.columns());
     sections = new Sections(space.columns(), keywords.values(), filters);
@@ -194,12 +199,19 @@ final class FieldIndexes implements Closeable {
   /** Starts to index the fields that are new. No item has a value for them yet. */
   void extendTo(Configuration configuration) throws IOException {
     owner = configuration.owner();
+    pending.follow(FirstPasses.of(configuration), group -> !lacksFields(configuration, group));
     text.weigh(IndexedField.weights(configuration));
     for (IndexedField field : IndexedField.of(configuration)) {
       if (!fields.containsKey(field.ref())) {
         add(field, null);
       }
     }
+  }
+
+  /** Whether the group has indexed fields, and this index has none of them yet. */
+  private boolean lacksFields(Configuration configuration, int group) {
+    return fields.keySet().stream().noneMatch(field -> field.group() == group)
+        && IndexedField.of(configuration).stream().anyMatch(field -> field.ref().group() == group);
   }
 
   /**
@@ -529,7 +541,8 @@ final class FieldIndexes implements Closeable {
   long rewrites() {
     return termIndexes.stream().mapToLong(TermIndex::rewrites).sum()
         + vectors.rewrites()
-        + filters.added();
+        + filters.added()
+        + pending.sweepSteps();
   }
 
   View view() {

@@ -125,6 +125,7 @@ final class InheritedItems {
     if (needsText) {
       fields.indexText(ordinal, FieldIndexes.TextChange.ALL, records.latest(ordinal)::codedValue);
     }
+    fields.pending.noteInputs(ordinal, row, records);
     fields.setAudienceOf(ordinal, record);
   }
 
@@ -149,5 +150,6 @@ final class InheritedItems {
         fields.remove(ordinal);
       }
     }
+    fields.pending.endSweep();
   }
 }

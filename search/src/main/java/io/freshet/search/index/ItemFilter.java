@@ -5,6 +5,7 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.SegmentView;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -58,11 +59,16 @@ public abstract class ItemFilter {
   }
 
   /** Items that wait for this group's value, so that nothing is known of its fields. */
-  public static ItemFilter pending(int group) {
-    return new PendingFilter(group);
+  public static ItemFilter pending(int group, FirstPasses passes) {
+    return new PendingFilter(group, passes);
   }
 
   @Nullable ColumnTest test(ColumnarView view) {
+    return null;
+  }
+
+  /** Accepts further items by their ordinals. It is asked only about those that the view has. */
+  @Nullable IntPredicate testOfRecords(ColumnarView view, Runnable checkTime) {
     return null;
   }
 
@@ -74,8 +80,24 @@ public abstract class ItemFilter {
     return this;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   final DocSet[] in(ColumnarView view, Runnable checkTime) {
+    DocSet[] docs = byIndex(view, checkTime);
+    IntPredicate further = testOfRecords(view, checkTime);
+    if (further == null) {
+      return docs;
+    }
+    for (int leaf = 0; leaf < docs.length; leaf++) {
+      SegmentView segment = view.segments().get(leaf);
+      DocSet passing =
+          DocSets.passing(
+              doc -> segment.docs().contains(doc) && further.test(segment.ordinals()[doc]));
+      docs[leaf] = DocSets.any(List.of(docs[leaf], passing));
+    }
+    return docs;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private DocSet[] byIndex(ColumnarView view, Runnable checkTime) {
     checkTime.run();
     DocList listed = new DocList(view, checkTime);
     list(view, listed);

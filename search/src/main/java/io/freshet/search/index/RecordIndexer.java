@@ -164,6 +164,7 @@ final class RecordIndexer {
     for (int i = 0; i < ordinals.length; i++) {
       Replacement item = items.get(i);
       fields.indexText(ordinals[i], TextChange.ALL, group -> codedValue(item, group));
+      noteInputs(ordinals[i], item);
       if (item.record.visibility() == Visibility.HIDDEN) {
         fields.setAudienceOf(ordinals[i], item.record);
       }
@@ -307,8 +308,15 @@ final class RecordIndexer {
       fields.indexText(ordinal, text, group -> codedValue(replacement, group));
     }
     records.amend(held, record, replacement.changed, replacement::coded);
+    noteInputs(ordinal, replacement);
     if (record.visibility() == Visibility.HIDDEN || held.visibility() == Visibility.HIDDEN) {
       fields.setAudienceOf(ordinal, record);
+    }
+  }
+
+  private void noteInputs(int ordinal, Replacement stored) {
+    if (fields.pending.involves(stored.changed)) {
+      fields.pending.noteInputs(ordinal, stored.record.row(), records);
     }
   }
 

@@ -25,10 +25,12 @@ import io.freshet.runtime.OverloadedException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
+import io.freshet.search.index.FirstPasses;
 import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.admission.Kind;
 import io.freshet.search.query.admission.SearchAdmission;
 import io.freshet.search.query.admission.SearchAdmission.Ticket;
+import io.freshet.search.query.execute.Dependents;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.execute.RecordFilter;
 import io.freshet.search.query.request.ForbiddenReadException;
@@ -490,6 +492,7 @@ public final class QueryCoordinator {
       prepared = prepared.thenCombine(source, SourceVector::fillIn);
     }
     return prepared
+        .thenApply(search -> Dependents.namedIn(search, attempt.map().configuration()))
         .thenCompose(search ->
             new SearchRun(due.bind(request.with(search)), means, shared, attempt, asked, memory)
                 .run(began))
@@ -572,7 +575,7 @@ public final class QueryCoordinator {
     return record == null
             || ((record.visibility() == ItemRecord.Visibility.VISIBLE
                     || (includeHidden && record.exists(configuration.owner())))
-                && RecordFilter.passes(record, scope))
+                && RecordFilter.passes(record, scope, FirstPasses.of(configuration)))
         ? found
         : new ItemLookup(null, found.shard(), found.sequence());
   }

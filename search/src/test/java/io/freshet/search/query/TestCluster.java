@@ -100,6 +100,9 @@ final class TestCluster implements AutoCloseable, ClusterView {
   int shardsCounted;
   long cutMillis;
 
+  /** What the replicas go by. */
+  Configuration indexed = CONFIGURATION;
+
   private final SortedMap<Integer, Long> cut = new TreeMap<>();
   private final long indexHeapBytes;
   private ClusterMap map;
@@ -244,14 +247,14 @@ final class TestCluster implements AutoCloseable, ClusterView {
       for (int shard : List.copyOf(indexes.keySet())) {
         dropViews(shard, _ -> true);
         indexes.get(shard).close();
-        indexes.put(shard, factory.open(shard, CONFIGURATION));
+        indexes.put(shard, factory.open(shard, indexed));
         views.get(shard).put(cut.get(shard), indexes.get(shard).openView());
       }
     }
 
     private void apply(int shard, List<ItemRecord> changed) {
-      ShardIndex index = indexes.computeIfAbsent(shard, _ -> factory.open(shard, CONFIGURATION));
-      index.apply(CONFIGURATION, changed, new Progress(sequence, sequence));
+      ShardIndex index = indexes.computeIfAbsent(shard, _ -> factory.open(shard, indexed));
+      index.apply(indexed, changed, new Progress(sequence, sequence));
       views.computeIfAbsent(shard, _ -> new TreeMap<>()).put(sequence, index.openView());
     }
   }

@@ -28,7 +28,7 @@ final class Conditions {
   Conditions(Search search, ShardSet shards, WordQuery words) {
     this.shards = shards;
     this.words = words;
-    filters = new FilterConditions(shards.deadline());
+    filters = new FilterConditions(search.getDependentsList(), shards.deadline());
     words.scope = filters.of(search.getFilter());
     restrictions.add(words.scope);
     if (search.getWords().getUnwantedCount() > 0) {

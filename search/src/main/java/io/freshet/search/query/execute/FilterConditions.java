@@ -8,6 +8,7 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.wire.DependentGroup;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Filters;
@@ -41,6 +42,7 @@ final class FilterConditions {
     }
   }
 
+  private final List<DependentGroup> dependents;
   private final Deadline deadline;
 
   /** By group, the items that wait for it. */
@@ -49,7 +51,8 @@ final class FilterConditions {
   /** While set, filters are put only to a few named items, which is not worth testing all for. */
   private boolean isBesideIds;
 
-  FilterConditions(Deadline deadline) {
+  FilterConditions(List<DependentGroup> dependents, Deadline deadline) {
+    this.dependents = dependents;
     this.deadline = deadline;
   }
 
@@ -188,7 +191,9 @@ final class FilterConditions {
   }
 
   private Condition pending(FieldId field) {
-    return pending.computeIfAbsent(field.getGroup(), group -> passing(ItemFilter.pending(group)));
+    return pending.computeIfAbsent(
+        field.getGroup(),
+        group -> passing(ItemFilter.pending(group, Dependents.decode(dependents))));
   }
 
   private Condition passing(ItemFilter filter) {

@@ -6,6 +6,7 @@ import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
+import io.freshet.search.index.FirstPasses;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.query.execute.FilterConditions.Holds;
@@ -22,10 +23,10 @@ public final class RecordFilter {
   private RecordFilter() {}
 
   /**
-   * @param record with the values of every group that the filter names
+   * @param record with the values of every group that the filter names, and of their links
    */
-  public static boolean passes(ItemRecord record, Filter filter) {
-    return holds(new Item(record), filter, Holds.SURELY);
+  public static boolean passes(ItemRecord record, Filter filter, FirstPasses firstPasses) {
+    return holds(new Item(record, firstPasses), filter, Holds.SURELY);
   }
 
   /** Whether one child in a group's value passes a filter on that group's fields. */
@@ -44,8 +45,10 @@ public final class RecordFilter {
     return false;
   }
 
+  /** For the times of {@code serve}, whose groups come into force only after a first pass. */
   public static ItemRecord hiddenUnless(ItemRecord record, Filter filter) {
-    return record.visibility() != ItemRecord.Visibility.VISIBLE || passes(record, filter)
+    return record.visibility() != ItemRecord.Visibility.VISIBLE
+            || passes(record, filter, FirstPasses.NONE)
         ? record
         : new ItemRecord(record.id(), ItemRecord.Visibility.HIDDEN, record.row());
   }
@@ -92,7 +95,7 @@ public final class RecordFilter {
     boolean hasValue(FieldId field, Holds how, Predicate<Object> wanted);
   }
 
-  private record Item(ItemRecord record) implements Subject {
+  private record Item(ItemRecord record, FirstPasses firstPasses) implements Subject {
     @Override
     public boolean hasValue(FieldId field, Holds how, Predicate<Object> wanted) {
       return inGroup(
@@ -117,7 +120,11 @@ public final class RecordFilter {
     private boolean inGroup(int group, Holds how, Predicate<Fields> test) {
       Cell cell = record.row().cell(group);
       Fields fields = cell.fields();
-      return fields == null ? cell.owed() != null && how == Holds.POSSIBLY : test.test(fields);
+      if (fields != null) {
+        return test.test(fields);
+      }
+      return how == Holds.POSSIBLY
+          && (cell.owed() != null || firstPasses.isAwaited(group, record.row()));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.freshet.model.Notice;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.index.FirstPasses;
 import io.freshet.search.query.execute.RecordFilter;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.server.http.Call;
@@ -111,6 +112,7 @@ public final class FeedRoutes {
                       Configuration configuration = backend.configuration();
                       RecordBuilder builder = new RecordBuilder(configuration);
                       Filter scope = sight.scope(configuration);
+                      FirstPasses firstPasses = FirstPasses.of(configuration);
                       Configuration shown = sight.narrow(configuration);
                       return reply(
                           new RecordsCursor(page.next(), cursor.index())
@@ -120,7 +122,7 @@ public final class FeedRoutes {
                             ItemRecord record = due.judge(builder.build(item.id(), item.row()));
                             if (sight.filter() == null
                                 || (record.visibility() != ItemRecord.Visibility.DELETED
-                                    && RecordFilter.passes(record, scope))) {
+                                    && RecordFilter.passes(record, scope, firstPasses))) {
                               writeRecord(out, shown, record);
                             } else {
                               writeOutside(out, item.id());
