@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -190,6 +191,63 @@ class OverloadTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newerLifeDoesNotPassTheLinesOfTheOldItem(boolean lacksRoom) {
+    StagingCluster cluster = new StagingCluster(1, WITH_DRAFTS);
+    cluster.write(List.of(inLife(1, title(A, 1, "old"))));
+    throttle(cluster, lacksRoom);
+    List<Change> lines =
+        List.of(
+            patch(NOTES, "of the old item".repeat(100), 20_000), inLife(2, title(A, 1, "draft")));
+
+    List<Outcome> outcomes = send(cluster, lines);
+    assertThat(outcomes).containsOnly(lacksRoom ? THROTTLED : APPLIED);
+    recoverAndResend(cluster, lines, outcomes);
+
+    assertThat(valueOf(cluster, CATALOG)).isEqualTo(Fields.of("draft"));
+    assertThat(valueOf(cluster, NOTES)).isNull();
+  }
+
+  @Test
+  void takedownOfThePresentLifePassesALineWithoutRoom() {
+    StagingCluster cluster = new StagingCluster(1, WITH_DRAFTS);
+    cluster.write(List.of(inLife(1, title(A, 1, "old"))));
+    throttle(cluster, true);
+
+    assertThat(
+            send(
+                cluster,
+                List.of(patch(NOTES, "long".repeat(400), 1), inLife(1, title(A, 2, "draft")))))
+        .containsExactly(THROTTLED, APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resentLifeDoesNotUndoTheDeleteThatFollowedIt(boolean lacksRoom) {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    Change old = lacksRoom ? new Change.Delete(A, CATALOG, Version.of(1)) : title(A, 1, "old");
+    cluster.write(List.of(inLife(1, old)));
+    throttle(cluster, lacksRoom);
+    List<Change> lines =
+        List.of(
+            inLife(2, title(A, 1, "brief")),
+            new Change.Delete(A, CATALOG, Version.of(2)));
+
+    recoverAndResend(cluster, lines, send(cluster, lines));
+
+    assertThat(cluster.world.await(cluster.staging().read(A)).isDeleted()).isTrue();
+  }
+
+  @Test
+  void newerLifeOfADeletedIdNeedsRoom() {
+    StagingCluster cluster = new StagingCluster(1, YAML);
+    cluster.write(List.of(inLife(1, new Change.Delete(A, CATALOG, Version.of(2)))));
+    throttle(cluster, true);
+
+    assertThat(send(cluster, List.of(inLife(2, title(A, 1, "new"))))).containsExactly(THROTTLED);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 600_000})
   void approvalDoesNotPassTheEditThatItApproves(int bytesBetween) {
     StagingCluster cluster = new StagingCluster(1, YAML);
@@ -302,6 +360,27 @@ class OverloadTest {
     cluster.releases = false;
     cluster.write(IntStream.rangeClosed(1, 11_000).mapToObj(v -> patch(NOTES, "", v)).toList());
     cluster.world.runFor(Duration.ofSeconds(3));
+  }
+
+  private static void throttle(StagingCluster cluster, boolean lacksRoom) {
+    if (lacksRoom) {
+      cluster.world.runFor(Duration.ofSeconds(10));
+      cluster.service(1).room().report(RoomTest.NO_MEMORY);
+      cluster.world.runFor(Duration.ofMillis(100));
+    } else {
+      fallBehind(cluster);
+    }
+  }
+
+  private static void recoverAndResend(
+      StagingCluster cluster, List<Change> lines, List<Outcome> outcomes) {
+    cluster.releases = true;
+    cluster.world.runFor(Duration.ofSeconds(6));
+    resend(cluster, lines, outcomes);
+  }
+
+  private static Change inLife(int life, Change change) {
+    return change.in(new Life(Version.of(life)));
   }
 
   private static Change title(ItemId id, long version, String title) {

@@ -8,6 +8,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
@@ -224,8 +225,10 @@ final class ShardWrite {
     int[] places =
         IntStream.concat(Arrays.stream(throttled), placesOf(parts.subList(index + 1, parts.size())))
             .toArray();
+    // Only the shard knows the rows, so here any life may be a newer one.
     Overtaking<WriteResult> order =
-        new Overtaking<>(whole.configuration(), changesAt(places), whole.millis());
+        new Overtaking<>(
+            whole.configuration(), changesAt(places), _ -> Life.UNNAMED, whole.millis());
     for (int at = 0; at < places.length; at++) {
       boolean wasRefused = at < throttled.length && !wasCutOff(places[at]);
       WriteResult refusal = wasRefused ? whole.results()[places[at]] : order.heldBack(at);

@@ -8,6 +8,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
@@ -67,7 +68,7 @@ final class ChangeGate {
     // A connector cannot leave a takedown for later, and those of served items stand behind it.
     mayOverdraw =
         configuration.sources().containsKey(request.getSource()) && account.hasOverdraft();
-    Overtaking<String> order = new Overtaking<>(configuration, changes, millis);
+    Overtaking<String> order = new Overtaking<>(configuration, changes, this::lifeOf, millis);
     boolean isAtomic = batch.getAtomicity() != Atomicity.EACH_ALONE;
     BitSet withTakedown =
         isAtomic ? Overtaking.urgentItems(configuration, changes, millis) : new BitSet();
@@ -77,7 +78,7 @@ final class ChangeGate {
       String why = isAtomic ? null : order.heldBack(place);
       why = why != null ? why : whyTooLarge(change);
       why =
-          why != null || allFit
+          why != null || allFit || addsNoValue(change, order.startsAnItem(place))
               ? why
               : take(change, batch.getBulk(), urgent.get(place), withTakedown.get(place));
       if (why != null) {
@@ -106,6 +107,14 @@ final class ChangeGate {
     return refused;
   }
 
+  private @Nullable Life lifeOf(ItemId id) {
+    return shard.rows().get(id).row.cell(configuration.owner()).life();
+  }
+
+  private boolean addsNoValue(Change change, boolean startsAnItem) {
+    return change.deletes() || (!startsAnItem && shard.rows().get(change.id()).row.isDeleted());
+  }
+
   private @Nullable String whyTooLarge(Change change) {
     return switch (sizes.check(change, shard.rows())) {
       case FITS -> null;
@@ -124,9 +133,6 @@ final class ChangeGate {
       Change change, boolean bulk, boolean goesWithTakedown, boolean isBound) {
     Rows.Held held = shard.rows().get(change.id());
     Row row = held.row;
-    if (change.deletes() || (row.isDeleted() && !Overtaking.creates(change))) {
-      return null;
-    }
     boolean isOwner = change.group() == configuration.owner();
     boolean isNewId = row.isDeleted() || row.sequence() == 0;
     boolean isNewGroup = isNewId || row.cell(change.group()).latest() == null;

@@ -1,8 +1,11 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Schedule;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which changes of a request may pass their item's earlier ones, when those are throttled. Only a
  * takedown or a delete may, and only where the resend of what it passed cannot undo it, or land on
- * another item than was meant.
+ * another item than was meant. A change that names no life is for whichever item it meets, so it
+ * keeps its order with one that may begin a life.
  *
  * @param <R> why a change waits
  */
@@ -31,13 +36,22 @@ public final class Overtaking<R> {
   private record Target(ItemId id, int group) {}
 
   /** The changes of a group that wait. */
-  private record Waiting<R>(R why, boolean creates) {}
+  private record Waiting<R>(R why, boolean creates, boolean beginsLife, boolean namesNoLife) {
+    Waiting<R> and(Waiting<R> next) {
+      return new Waiting<>(
+          why,
+          creates || next.creates,
+          beginsLife || next.beginsLife,
+          namesNoLife || next.namesNoLife);
+    }
+  }
 
   private final Configuration configuration;
   private final long millis;
   private final Map<ItemId, Map<Integer, Waiting<R>>> waiting = new HashMap<>();
 
   private final List<? extends Change> changes;
+  private final BitSet beginsLife = new BitSet();
   private final Map<Integer, R> refused = new HashMap<>();
 
   /** The changes that pass only for the sake of a later takedown, and why they would wait. */
@@ -47,11 +61,26 @@ public final class Overtaking<R> {
 
   /**
    * @param changes they are noted, and asked about, in this order
+   * @param lives gives one that an id's row has reached; null if the row has yet to learn its life
    */
-  public Overtaking(Configuration configuration, List<? extends Change> changes, long millis) {
+  public Overtaking(
+      Configuration configuration,
+      List<? extends Change> changes,
+      Function<ItemId, @Nullable Life> lives,
+      long millis) {
     this.configuration = configuration;
     this.millis = millis;
     this.changes = changes;
+    Map<ItemId, Life> first = new HashMap<>();
+    for (int place = 0; place < changes.size(); place++) {
+      Change change = changes.get(place);
+      Life named = lifeNamedBy(change, configuration.owner());
+      if (named != null) {
+        Life reached =
+            first.computeIfAbsent(change.id(), id -> requireNonNullElse(lives.apply(id), named));
+        beginsLife.set(place, named.isAfter(reached));
+      }
+    }
   }
 
   /**
@@ -98,19 +127,35 @@ public final class Overtaking<R> {
     };
   }
 
+  /** The life that the change begins, if its id has had only older ones; else null. */
+  public static @Nullable Life lifeNamedBy(Change change, int owner) {
+    return change.group() == owner ? change.life() : null;
+  }
+
+  /** Whether the change is a creation, or names a life above the one that its row has. */
+  public boolean startsAnItem(int place) {
+    return creates(changes.get(place)) || beginsLife.get(place);
+  }
+
   /**
    * The places of the urgent changes, and of those that they must take along. A takedown takes the
-   * earlier changes of its group, and a creation among these takes all earlier ones of its item.
+   * earlier changes of its group, and a creation among these takes all earlier ones of its item. A
+   * change that may begin a life takes those that name none, and the other way round.
    */
   public static BitSet urgentPlaces(
       Configuration configuration, List<? extends Change> changes, long millis) {
     BitSet places = new BitSet();
     Set<Target> takenDown = new HashSet<>();
     Set<ItemId> created = new HashSet<>();
+    Set<ItemId> begun = new HashSet<>();
+    Set<ItemId> unnamed = new HashSet<>();
     for (int place = changes.size() - 1; place >= 0; place--) {
       Change change = changes.get(place);
       Target target = new Target(change.id(), change.group());
-      if (isUrgent(configuration, change, millis) && !isVersionedDelete(change)) {
+      boolean mayBeginLife = lifeNamedBy(change, configuration.owner()) != null;
+      if ((isUrgent(configuration, change, millis) && !isVersionedDelete(change))
+          || (mayBeginLife && unnamed.contains(change.id()))
+          || (change.life() == null && begun.contains(change.id()))) {
         takenDown.add(target);
       }
       if (isVersionedDelete(change)
@@ -119,6 +164,11 @@ public final class Overtaking<R> {
         places.set(place);
         if (creates(change)) {
           created.add(change.id());
+        }
+        if (change.life() == null) {
+          unnamed.add(change.id());
+        } else if (mayBeginLife && !change.deletes()) {
+          begun.add(change.id());
         }
       }
     }
@@ -147,18 +197,24 @@ public final class Overtaking<R> {
         .computeIfAbsent(change.id(), _ -> new LinkedHashMap<>())
         .merge(
             change.group(),
-            new Waiting<>(why, creates(change)),
-            (first, next) -> new Waiting<>(first.why(), first.creates() || next.creates()));
+            new Waiting<>(why, creates(change), beginsLife.get(place), change.life() == null),
+            Waiting::and);
   }
 
   /** Why the change must wait for one that was refused; or null. */
   public @Nullable R heldBack(int place) {
     Change change = changes.get(place);
     Map<Integer, Waiting<R>> earlier = waiting.get(change.id());
-    if (earlier == null || isVersionedDelete(change)) {
+    if (earlier == null) {
       return null;
     }
     R first = earlier.values().iterator().next().why();
+    if (earlier.values().stream().anyMatch(passed -> mixesUpLives(place, passed))) {
+      return first;
+    }
+    if (isVersionedDelete(change)) {
+      return null;
+    }
     if (!urgent().get(place) || creates(change)) {
       return first;
     }
@@ -171,6 +227,15 @@ public final class Overtaking<R> {
       takenAlong.put(place, first);
     }
     return null;
+  }
+
+  /** Another group's {@code hide_when} may pass a life's start: its value stays for that life. */
+  private boolean mixesUpLives(int place, Waiting<R> passed) {
+    Change change = changes.get(place);
+    return change.life() != null
+        ? beginsLife.get(place) && !change.deletes() && passed.namesNoLife()
+        : passed.beginsLife()
+            && (change.group() == configuration.owner() || !isUrgent(configuration, change));
   }
 
   /** By place, at the end. A change whose takedown was refused is not taken along after all. */

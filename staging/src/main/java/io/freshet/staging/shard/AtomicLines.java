@@ -2,6 +2,7 @@ package io.freshet.staging.shard;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.staging.rules.Overtaking;
@@ -15,20 +16,24 @@ final class AtomicLines {
   private boolean hasUnmetExpect;
   private boolean changesAValue;
 
-  /** The lines' places in the order in which they apply. None passes the creation of its item. */
+  /** The lines' places in the order in which they apply. None passes the start of a later item. */
   static List<Integer> order(List<Change> lines, Row row, int owner) {
     List<Integer> places = new ArrayList<>();
     List<Integer> waiting = new ArrayList<>();
     boolean isDeleted = row.isDeleted();
+    Life ended = isDeleted ? row.cell(owner).life() : null;
     for (int place = 0; place < lines.size(); place++) {
       Change line = lines.get(place);
+      Life named = Overtaking.lifeNamedBy(line, owner);
+      boolean isLater = named != null && named.isAfter(ended);
       if (line.deletes()) {
         // What stands before a delete is the old item's, even if that delete has come before.
         places.addAll(waiting);
         waiting.clear();
+        ended = isLater ? named : ended;
       }
       (isDeleted && line.group() != owner ? waiting : places).add(place);
-      isDeleted = line.deletes() || (isDeleted && !Overtaking.creates(line));
+      isDeleted = line.deletes() || (isDeleted && !isLater && !Overtaking.creates(line));
       if (!isDeleted) {
         places.addAll(waiting);
         waiting.clear();

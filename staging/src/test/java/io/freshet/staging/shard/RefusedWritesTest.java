@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -64,6 +65,25 @@ class RefusedWritesTest {
   void lineBeforeARepeatedDeleteIsTheOldItems() {
     write(DELETE);
     assertThat(write(ADD, DELETE, CREATE)).startsWith(Outcome.DELETED).endsWith(Outcome.APPLIED);
+  }
+
+  @Test
+  void lineBetweenTwoLivesIsTheFirstOnes() {
+    write(DELETE.in(life(1)));
+    write(title(1, "second").in(life(2)), ADD, title(1, "third").in(life(3)));
+
+    Change first = new Change.Expect(A, ENGAGEMENT, null, Fields.of(7L), null);
+    assertThat(write(first)).as("the third has no count").containsOnly(Outcome.APPLIED);
+  }
+
+  @Test
+  void lineAfterALateCopyOfTheDeletedLifeIsTheNextOnes() {
+    assertThat(write(DELETE.in(life(1)), title(1, "late").in(life(1)), ADD, CREATE.in(life(2))))
+        .containsExactly(Outcome.APPLIED, Outcome.DELETED, Outcome.APPLIED, Outcome.APPLIED);
+  }
+
+  private static Life life(int start) {
+    return new Life(Version.of(start));
   }
 
   @Test
