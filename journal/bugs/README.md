@@ -9,11 +9,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
-| 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. | [Case](../../testbed/open-bugs/core/late-link-of-deleted-item-misses-ban/show.py) |
-| 2 | [newer-life-overtakes-throttled-lines](newer-life-overtakes-throttled-lines.md) | A hidden item of a newer life passes its request's throttled lines, and is then served with the old item's approval. | [Case](../../testbed/open-bugs/core/newer-life-overtakes-throttled-lines/show.py) |
-| 2 | [atomic-lines-pass-a-newer-life](atomic-lines-pass-a-newer-life.md) | An atomic write that begins two lives of a deleted id gives the first one's approval to the second. | [Case](../../testbed/open-bugs/core/atomic-lines-pass-a-newer-life/show.py) |
-| 2 | [late-expiry-of-older-life-is-dropped](late-expiry-of-older-life-is-dropped.md) | An older life's embargo or expiry binds the id's next item only if it arrives first. | [Case](../../testbed/open-bugs/core/late-expiry-of-older-life-is-dropped/show.py) |
-| 2 | [next-item-forgets-refused-row](next-item-forgets-refused-row.md) | If a row of PostgreSQL is a dead letter, and its id is deleted and created again over HTTP, the new item's group is absent and not pending. | [Case](../../testbed/open-bugs/connectors/next-item-forgets-refused-row/show.py) |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
 | 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
 | 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
@@ -240,6 +235,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [as-new-serves-row-that-failover-lost](as-new-serves-row-that-failover-lost.md) | After a failover and `replay --as-new`, an item was served with an approval that the database lacked. |
 | 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announced faster than its lookup answered was pending all the time. |
 | 2 | [atomic-line-before-delete-lands-on-next-item](atomic-line-before-delete-lands-on-next-item.md) | An atomic write's lines before its delete landed on the next item, if that delete had already come by itself. No release had this. |
+| 2 | [atomic-lines-pass-a-newer-life](atomic-lines-pass-a-newer-life.md) | An atomic write that began two lives of a deleted id gave the first one's approval to the second. |
 | 2 | [atomic-write-parts-at-a-tombstone](atomic-write-parts-at-a-tombstone.md) | On a deleted id, a wrong `expect` was answered `deleted` and guarded nothing. A line that stood before its item's creation was lost, and its resend made the whole write `invalid`. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [audit-of-lagging-replica-hides-new-life](audit-of-lagging-replica-hides-new-life.md) | The audit took an earlier life's row for a missed change, and hid a sound item. |
@@ -425,10 +421,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-copy-undoes-correction](late-copy-undoes-correction.md) | A late copy of a put with a mistyped version undid its correction and every write since, takedowns too, and froze the group again. |
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
+| 2 | [late-expiry-of-older-life-is-dropped](late-expiry-of-older-life-is-dropped.md) | An older life's embargo or expiry bound the id's next item only if it arrived first. |
 | 2 | [late-key-schema-loses-delete](late-key-schema-loses-delete.md) | A tombstone was set aside if the registry was two seconds late with its key's schema. |
 | 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete had overtaken dropped the ban, though it still named a banned parent. |
+| 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtook its move from a harmless parent to a banned one, the id's next item was served. |
 | 2 | [late-older-export-revives-swept-item](late-older-export-revives-swept-item.md) | A retried older export brought back what a newer complete import had withdrawn. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
+| 2 | [later-lifes-empty-link-keeps-old-parent](later-lifes-empty-link-keeps-old-parent.md) | If two lives' rows of a group came before the owner's, and the later one had no link, the item kept the earlier one's parent. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, if a split had moved the parent meanwhile. |
 | 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them could stay hidden after it shrank. |
@@ -478,6 +477,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [new-primary-key-keeps-deleted-children](new-primary-key-keeps-deleted-children.md) | After a child table got another primary key, deleted children stayed and updated ones doubled. |
 | 2 | [new-snapshot-loses-lower-takedown](new-snapshot-loses-lower-takedown.md) | If a row was deleted and inserted again while Debezium had no slot, the new snapshot's row had a lower version and was dropped in silence, even a takedown. |
 | 2 | [new-takedown-table-unmarked](new-takedown-table-unmarked.md) | For some seconds after a table was added to a source, replies did not name it. |
+| 2 | [newer-life-overtakes-throttled-lines](newer-life-overtakes-throttled-lines.md) | A hidden item of a newer life passed its request's throttled lines, and was then served with the old item's approval. |
+| 2 | [next-item-forgets-refused-row](next-item-forgets-refused-row.md) | If another writer used an id again, the new item lacked its rows of PostgreSQL, and was not pending, until the audit passed. |
 | 2 | [next-lifes-input-lifts-verdict](next-lifes-input-lifts-verdict.md) | The next item's captions were classified, and their verdict served the old item. |
 | 2 | [no-spare-slot-drops-unread-changes](no-spare-slot-drops-unread-changes.md) | With no room to copy its slot, a new epoch dropped unread changes and opened no gap. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |

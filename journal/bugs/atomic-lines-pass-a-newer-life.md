@@ -1,6 +1,6 @@
 # atomic-lines-pass-a-newer-life
 
-Status: open
+Status: fixed
 Rank: 2
 
 An atomic write that begins two lives of a deleted id gives the first one's approval to the second.
@@ -11,16 +11,16 @@ A tester, a model, showed it on real nodes in two of two runs. Its control passe
 
 ## The cause
 
-By reading, it is that of `newer-life-overtakes-throttled-lines`, through `AtomicLines.order`.
+On a deleted id, `AtomicLines.order` let other groups' lines wait for a stated creation. Without one they went last, past every life of the write.
 
 ## The fix
 
-None has been tried.
+They also go on at the first owner's line whose life is above the deleted one's.
 
 ## The test
 
-`testbed/open-bugs/core/atomic-lines-pass-a-newer-life`, which is expected to fail.
+`RefusedWritesTest.lineBetweenTwoLivesIsTheFirstOnes`, which fails without the fix.
 
 ## The cost
 
-None yet.
+If the delete's life is not known, any named life counts as later. Lines between a late copy of the deleted item's row and the creation are then answered `deleted`.

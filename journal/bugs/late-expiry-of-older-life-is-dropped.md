@@ -1,6 +1,6 @@
 # late-expiry-of-older-life-is-dropped
 
-Status: open
+Status: fixed
 Rank: 2
 
 An older life's embargo or expiry binds the id's next item only if it arrives first.
@@ -11,16 +11,20 @@ A tester, a model, showed it on real nodes in two of two runs. Its control passe
 
 ## The cause
 
-The fix of `old-export-fills-and-hides-new-life` answers such a line `superseded`, though the manual promises any order.
+The fix of [old-export-fills-and-hides-new-life](old-export-fills-and-hides-new-life.md) made no remnant on a living item, though the manual promises any order.
+Late lines were also compared by version alone, and one that lifted a time left no trace.
 
 ## The fix
 
-None has been tried.
+An ended item's last word leaves the same remnant whenever it comes, until the new item has a value of its own. Late lines are ordered by life and then by version,
+and the newest is noted beside the floor. [Its links](late-link-of-deleted-item-misses-ban.md) follow the same rule.
 
 ## The test
 
-`testbed/open-bugs/core/late-expiry-of-older-life-is-dropped`, which is expected to fail.
+`KeptToHideTest.timesAndLinksOfEarlierLivesGiveOneRecordInAnyOrder`, which fails without the fix. It compares 3,000 histories of three lives with shuffled and repeated copies.
 
 ## The cost
 
-None yet.
+An old export again gives a living item its times, as it would have if it had come first. The write rules have no clock, so they cannot tell a time that is harmless.
+The earlier bug's test demanded the opposite, and now covers only the link. The line is still answered `superseded`.
+By reading, a late line is still dropped if the new item has already written some children to that group, or announced it with its life.

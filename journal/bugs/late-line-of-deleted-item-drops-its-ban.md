@@ -17,7 +17,7 @@ and another moved a link between two banned channels. Both ids were created agai
 ## The fix
 
 A remnant keeps the link of every child, and a link that it has kept follows a later line. The next item still takes over only the first child.
-Where no link was kept, [a late one is still dropped](late-link-of-deleted-item-misses-ban.md).
+Where no link was kept, [a late one was still dropped](late-link-of-deleted-item-misses-ban.md).
 
 ## The test
 
@@ -26,4 +26,3 @@ Where no link was kept, [a late one is still dropped](late-link-of-deleted-item-
 ## The cost
 
 The tombstone of an item that a parent hides holds the key and link of each linking child, also after an erasure.
-By reading, a link that has moved late to a harmless parent is taken over by the new item's `add`, `patch` or first child, if that comes before the parent has been read.

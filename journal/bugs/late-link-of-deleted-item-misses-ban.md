@@ -1,6 +1,6 @@
 # late-link-of-deleted-item-misses-ban
 
-Status: open
+Status: fixed
 Rank: 2
 
 If an item's delete overtakes its move from a harmless parent to a banned one, the id's next item is served. It remains of `late-line-of-deleted-item-drops-its-ban`.
@@ -11,17 +11,20 @@ That bug's fixer, a model, read it in the code and then showed it on a real node
 
 ## The cause
 
-A tombstone reads no parents, so `Remnants.keeping` takes a late link only in place of one that it has kept.
+A tombstone reads no parents, so `Remnants.keeping` took a late link only in place of one that it had kept.
 
 ## The fix
 
-None has been tried. Keeping every late link would hide the item. But a new item's counter could then take over the old item's harmless parent, and erasure would spare that link.
-So a link that is taken over must stay marked as inherited until its parent has been read.
+Every late link that could lead to a ban or a time is kept, and those special cases are gone. Once the next item has read the parent, a harmless link is dropped, so no later ban hides the item.
+A child that the new item takes over meanwhile has a stamp in its version, and is dropped in the same step.
 
 ## The test
 
-`testbed/open-bugs/core/late-link-of-deleted-item-misses-ban`, which is expected to fail.
+`KeptToHideTest.lateLinkBindsTheNextItemOnlyIfItsParentHides` and `LinkedGroupsTest.aDeletedItemsLateLinkStaysOnlyIfItsParentHides`, which fail without the fix.
+Two older tests now expect no group where a harmless link had left an empty one.
 
 ## The cost
 
-None yet.
+A tombstone holds a late link even to a harmless parent, also after an erasure. If that parent is banned before the id is used again, the next item is hidden.
+A living item is hidden for one read of the parent when an older life's link arrives.
+By reading, an `add` or a `patch` still takes over a link that was unread at the delete, if it comes before the new item has read that parent.

@@ -19,8 +19,8 @@ A losing value makes no remnant on a living item, and brings no new link on a to
 
 ## The test
 
-`KeptToHideTest.rowOfAnEarlierLifeLeavesNothingOnALivingItem`
+`KeptToHideTest.harmlessLinkOfAnEarlierLifeLeavesNothingOnALivingItem`
 
 ## The cost
 
-An earlier life's embargo binds the next item only if it arrives before that item does.
+An earlier life's embargo bound the next item only if it arrived first. [That bug's fix](late-expiry-of-older-life-is-dropped.md) has replaced this one: the times count in any order, and a harmless link goes once its parent is read.

@@ -137,6 +137,13 @@ final class JudgedItem {
           SecondHops.following(
               SecondHops.in(configuration), row, row.with(copy), JudgedItem::leftOut, false));
     }
+    if (copy != null && cell.owed() != null && copy.owed() == null) {
+      Row after =
+          new WriteRules(configuration, row(ID), JudgedItem::leftOut, false, ++sequence)
+              .afterReadingParent(configuration.inputsOf(group).getLast().group())
+              .row();
+      rows.put(ID, Objects.requireNonNullElse(after, row(ID)));
+    }
   }
 
   boolean isVisible() {

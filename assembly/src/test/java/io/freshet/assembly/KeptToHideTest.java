@@ -8,12 +8,17 @@ import com.google.common.base.Splitter;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Child;
+import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.Life;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -181,14 +186,81 @@ class KeptToHideTest {
   }
 
   @Test
-  void rowOfAnEarlierLifeLeavesNothingOnALivingItem() {
+  void harmlessLinkOfAnEarlierLifeLeavesNothingOnALivingItem() {
     JudgedItem item = new JudgedItem(TIMED + SERVE);
     item.write(inLife(2, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
-    item.write(
-        inLife(
-            1, new Change.Put(ID, item.id("rights"), item.nextVersion(), Fields.of(PAST, "it"))));
-
+    item.write(inLife(1, rights(item, 1, null, "it", "a studio")));
+    item.settle();
     assertThat(item.stated("rights").version()).isNull();
+
+    item.put("deal", PAST);
+    item.settle();
+    assertThat(item.isVisible()).isTrue();
+  }
+
+  @Test
+  void timesAndLinksOfEarlierLivesGiveOneRecordInAnyOrder() {
+    Random random = new Random(1);
+    for (int run = 0; run < 3000; run++) {
+      JudgedItem ordered = new JudgedItem(TIMED + SERVE);
+      JudgedItem shuffled = new JudgedItem(TIMED + SERVE);
+      List<Change> lines = new ArrayList<>();
+      for (int life = 1; life <= 3; life++) {
+        lines.add(inLife(life, new Change.Put(ID, 0, Version.of(1), Fields.of("rye"))));
+        for (int version = 1; version <= 2; version++) {
+          Instant time = Arrays.asList(null, PAST, FUTURE).get(random.nextInt(3));
+          String deal = Arrays.asList(null, "it", "harmless").get(random.nextInt(3));
+          if (random.nextInt(life + 1) == 0) {
+            lines.add(inLife(life, rights(ordered, version, time, deal, "a studio")));
+          }
+        }
+        if (life < 3 && random.nextBoolean()) {
+          lines.add(inLife(life, new Change.Delete(ID, 0, Version.of(2))));
+        }
+      }
+      for (JudgedItem item : List.of(ordered, shuffled)) {
+        item.put("deal", PAST);
+        for (Change line : lines) {
+          item.write(line);
+          if (random.nextBoolean()) {
+            item.settle();
+          }
+        }
+        item.settle();
+        if (item.equals(ordered)) {
+          lines.addAll(List.copyOf(lines));
+          Collections.shuffle(lines, random);
+        }
+      }
+
+      assertThat(shuffled.isVisible()).as("%s", lines).isEqualTo(ordered.isVisible());
+      assertThat(shuffled.served("rights")).as("%s", lines).isEqualTo(ordered.served("rights"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"it, true", "harmless, true", "it, false", "harmless, false"})
+  void lateLinkBindsTheNextItemOnlyIfItsParentHides(String creator, boolean writesAChild) {
+    JudgedItem item = new JudgedItem(CREDITED);
+    item.put("catalog", "rye");
+    item.put("creator", true);
+    item.write(credit(item, "1", "another", Extent.SOME));
+    item.settle();
+    delete(item);
+    item.write(credit(item, "1", creator, Extent.SOME));
+    item.write(new Change.Create(ID, 0, item.nextVersion(), Fields.of("again")));
+    if (writesAChild) {
+      item.write(credit(item, "2", null, Extent.SOME));
+    }
+    assertThat(item.isVisible()).as("before the parent is read").isFalse();
+    item.settle();
+
+    assertThat(item.isVisible()).isEqualTo(creator.equals("harmless"));
+    if (item.isVisible()) {
+      assertThat(ChildList.read(item.stated("credits").valueOrEmpty(_ -> Fields.EMPTY)))
+          .map(Child::key)
+          .isEqualTo(writesAChild ? List.of("2") : List.of());
+    }
   }
 
   @Test
@@ -302,7 +374,7 @@ class KeptToHideTest {
       assertThat(item.isVisible()).as("before the parent is read").isFalse();
       item.settle();
       assertThat(item.isVisible()).isEqualTo(!isBanned);
-      assertThat(item.served("credits")).isEqualTo(Fields.EMPTY);
+      assertThat(item.served("credits")).isEqualTo(isBanned ? Fields.EMPTY : null);
     }
   }
 
@@ -385,7 +457,7 @@ class KeptToHideTest {
     item.put("rights", null, "another", "a studio");
     create(item);
     assertThat(item.isVisible()).isTrue();
-    assertThat(item.served("rights")).isEqualTo(Fields.EMPTY);
+    assertThat(item.served("rights")).isNull();
   }
 
   @Test
@@ -556,6 +628,10 @@ class KeptToHideTest {
     item.settle();
     delete(item);
     return item;
+  }
+
+  private static Change rights(JudgedItem item, int version, Object... values) {
+    return new Change.Put(ID, item.id("rights"), Version.of(version), Fields.of(values));
   }
 
   private static Change inLife(int life, Change change) {

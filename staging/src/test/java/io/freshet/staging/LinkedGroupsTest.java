@@ -356,6 +356,42 @@ class LinkedGroupsTest {
   }
 
   @Test
+  void aDeletedItemsLateLinkStaysOnlyIfItsParentHides() {
+    StagingCluster cluster =
+        new StagingCluster(
+            1,
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {title: text}}
+              creator: {link: upload.by, fields: {state: keyword}, hide_when: {state: [banned]}}
+              upload: {fields: {by: keyword}}
+            """);
+    int upload = cluster.configuration().group("upload").id();
+    cluster.write(List.of(state("banned", 1, "banned")));
+    for (String name : List.of("banned", "harmless")) {
+      ItemId id = ItemId.of(name);
+      cluster.write(
+          List.of(
+              new Change.Delete(id, CATALOG, Version.of(1)),
+              new Change.Put(id, upload, Version.of(1), Fields.of(name)),
+              new Change.Create(id, CATALOG, Version.of(2), Fields.of("again"))));
+    }
+    cluster.world.runFor(Duration.ofSeconds(5));
+    cluster.settle(cluster.write(List.of(state("harmless", 1, "banned"))));
+
+    assertThat(cluster.items())
+        .hasSize(2)
+        .allSatisfy(item ->
+            assertThat(item.row().cell(CREATOR).fields())
+                .isEqualTo(item.id().equals(ItemId.of("banned")) ? Fields.of("banned") : null));
+  }
+
+  private static Change state(String creator, long version, String state) {
+    return new Change.Put(ItemId.of(creator), CREATOR, Version.of(version), Fields.of(state));
+  }
+
+  @Test
   void theItemsOfAnOwedParentHoldUpNoOthers() {
     StagingCluster cluster = new StagingCluster(1, LINKED);
     cluster.write(List.of(announce("ada", 1), rename("bo", 1)));

@@ -100,6 +100,21 @@ public record Configuration(
                 && !source.path("paths").has("version"));
   }
 
+  /**
+   * Whether a table of PostgreSQL has one row of the group for each id, and neither a life nor the
+   * owner's table in the same source says which of the id's items that is for.
+   */
+  public boolean outlivesItemsInItsTable(GroupSpec group) {
+    GroupSpec owning = requireNonNull(group(owner()));
+    return !group.many()
+        && group.link() == null
+        && sources.values().stream()
+            .filter(source ->
+                source.path("type").asString("").equals("postgres") && !fills(source, owning))
+            .flatMap(source -> source.path("tables").valueStream())
+            .anyMatch(table -> fills(table, group) && !table.has("life"));
+  }
+
   /** The names of the sources that fill a group. */
   public List<String> sourcesOf(GroupSpec group) {
     return sources.entrySet().stream()

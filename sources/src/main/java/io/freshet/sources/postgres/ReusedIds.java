@@ -16,6 +16,7 @@ import io.freshet.sources.support.Task;
 import io.freshet.sources.support.WriteStep;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.TableRows;
 import io.freshet.staging.wire.Atomicity;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,7 +45,7 @@ record ReusedIds(Context context, List<Integer> groups, Predicate<Change> mayCre
 
   /** Whether a debt only asks for a row, as a new item's, and stands for no change in the log. */
   static boolean asked(Version debt) {
-    return debt.part(Epoch.ORDINAL_PART) == LAST_ORDINAL;
+    return debt.part(Epoch.ORDINAL_PART) == LAST_ORDINAL || TableRows.isAsked(debt);
   }
 
   /** The version of such a debt, above all that this change's transaction did. */

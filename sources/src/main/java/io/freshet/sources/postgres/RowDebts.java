@@ -1,6 +1,9 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
+import io.freshet.model.config.Configuration;
 import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Endpoint;
 import io.freshet.sources.resolve.Resolver;
@@ -53,11 +56,19 @@ final class RowDebts implements Running {
       resolvers.add(
           new Resolver(
               paying,
-              new Resolver.Scope(group, shard, Resolver.Lane.RARE),
+              new Resolver.Scope(group, shard, laneOf(group)),
               claim -> rows.ask(claim.debt(), claim.priority(), FETCH_PATIENCE),
               session.activity));
       shardsCovered.put(group, shard + 1);
     }
+  }
+
+  /** No bell rings when another writer's new item comes to owe a row. */
+  private Resolver.Lane laneOf(int group) {
+    Configuration configuration = paying.configuration();
+    return configuration.outlivesItemsInItsTable(requireNonNull(configuration.group(group)))
+        ? Resolver.Lane.LIVE
+        : Resolver.Lane.RARE;
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.TableRows;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
 
     /** A debt that names no transaction may be for the row of any commit up to its own. */
     boolean holdsUp(Version debt) {
-      return debt.part(XID_PART) != 0
+      return debt.part(XID_PART) != 0 && !TableRows.isAsked(debt)
           ? xids.contains(debt.part(XID_PART) & ~HarmlessDebts.MARK)
           : firstCommit != Long.MAX_VALUE && firstCommit <= debt.part(1);
     }

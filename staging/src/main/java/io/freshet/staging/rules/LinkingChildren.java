@@ -10,6 +10,7 @@ import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.json.VersionJson;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,22 @@ import java.util.Set;
  * and the next takes its place if a late line removes it.
  */
 record LinkingChildren(GroupSpec group) {
+  /** Stamps the version of a child that the next item has taken over. No hold has it. */
+  private static final long TAKEN_OVER = 995;
+
+  static boolean hasTakenOver(Fields list) {
+    for (ChildList.Cursor child = new ChildList.Cursor(list); child.next(); ) {
+      if (isTakenOver(child.version())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isTakenOver(Version child) {
+    return child.part(VersionJson.MAX_SOURCE_PARTS) == TAKEN_OVER;
+  }
+
   /** Those children with only their links, or no list at all if there are none. */
   Fields only(Fields list, Set<Integer> links) {
     ChildList.Cursor none = new ChildList.Cursor(Fields.EMPTY);
@@ -67,14 +84,36 @@ record LinkingChildren(GroupSpec group) {
         .filter(field -> written.get(field.id()) == null)
         .forEach(field -> open.add(field.id()));
     // Any write that the new item takes may replace it.
-    Version floor =
-        requireNonNullElse(new ChildList.Cursor(written).header().floor(), Version.of(0));
+    Version floor = new ChildList.Cursor(written).header().floor();
+    Version inherited = Holds.stamped(requireNonNullElse(floor, Version.of(0)), TAKEN_OVER);
     Fields list = written;
     for (Child old : unstated) {
       Fields links = FieldEdits.only(old.fields(), open);
-      list = links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), floor, links));
+      list = links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), inherited, links));
     }
     return list;
+  }
+
+  /** The list, in which a child that was taken over stays only to name a parent by these links. */
+  Fields withoutTakenOver(Fields list, Set<Integer> links) {
+    ChildList.Cursor old = new ChildList.Cursor(list);
+    ChildList.Builder out = new ChildList.Builder(group, old);
+    Set<Integer> open = new HashSet<>(links);
+    boolean hasChanged = false;
+    while (old.next()) {
+      Child child = old.child();
+      Fields named = FieldEdits.only(child.fields(), open);
+      open.removeIf(link -> named.get(link) != null);
+      if (!isTakenOver(child.version()) || named.equals(child.fields())) {
+        out.copy();
+        continue;
+      }
+      hasChanged = true;
+      if (!named.equals(Fields.EMPTY)) {
+        out.add(Child.live(child.key(), child.version(), named));
+      }
+    }
+    return hasChanged ? out.build(old.header()) : list;
   }
 
   private Fields with(Fields list, Child child) {

@@ -99,14 +99,27 @@ record QuotedLives(Step step) {
     if (row == null) {
       return decision;
     }
-    Lives after = new Lives(step.on(row));
     Cell stored = row.cell(cell.group());
+    row = isSince06() && isFirst && cell.version() != null ? followingEmptied(row, stored) : row;
+    Lives after = new Lives(step.on(row));
     Outcome outcome = after.isOfNextItem(stored) ? Outcome.APPLIED : decision.outcome();
     Version version =
         outcome == Outcome.DELETED || !row.isDeleted() || stored.latest() == null
             ? decision.version()
             : stored.latest();
     return step.changed(outcome, requireNonNull(version), after.settled(stored));
+  }
+
+  /** A life's first value was compared with none, so what it has left empty seemed unchanged. */
+  private Row followingEmptied(Row row, Cell stored) {
+    if (row.isDeleted() || stored.version() == null) {
+      return row;
+    }
+    Row followed = step.withDependentsOwed(row, stored);
+    for (Cell decided : row.cellsChangedAfter(step.sequence() - 1)) {
+      followed = followed.with(decided);
+    }
+    return followed;
   }
 
   /**

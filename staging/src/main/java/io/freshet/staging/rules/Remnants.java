@@ -3,13 +3,14 @@ package io.freshet.staging.rules;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.Life;
+import io.freshet.model.LifeVersion;
+import io.freshet.model.Lineage.LastWrite;
 import io.freshet.model.Marks;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * A time of {@code serve} outlasts its item as a takedown does, and so does a link to a parent that
  * hides. Where the other rules leave only a floor, this one keeps those fields on it, as a
  * withdrawn value. The other rules see just the floor, so a remnant never makes a write lose.
+ *
+ * <p>The order of arrival does not matter: an ended item's last word counts after its delete, and
+ * after its successor has begun, until that has a value of its own. Nobody has read the parents
+ * that it names, so its links stay until those are found to be harmless.
  *
  * <p>A verdict's inputs do not stay. They are the deleted item's content, and the next item's own
  * is judged before it is served.
@@ -102,24 +107,17 @@ record Remnants(Step step, boolean paysLeftDebt) {
     Cell floor = after.isRemnant() ? floorOf(after) : after;
     Version version = before.isRemnant() ? before.marks().remnantOf() : before.sourceVersion();
     Fields kept;
-    if (change != null && (row.isDeleted() || before.isRemnant()) && isLastWord(change, before)) {
+    Row noted = row;
+    if (change != null
+        && (row.isDeleted() || before.isRemnant() || isOfEarlierItem(change))
+        && isLastWord(change, before)) {
       Change.Versioned word = (Change.Versioned) change.stated();
       version = word.version();
       Fields value = step.asSent(id, valueAfter(word, before));
-      // A kept link may move. Nothing says that a parent hides which only this value links to.
-      Set<Integer> bounds = step.configuration().boundsAcrossRollback(id);
-      kept =
-          only(
-              group,
-              value,
-              Sets.filter(
-                  Hiding.boundsAndLinks(step, group),
-                  field ->
-                      paysLeftDebt
-                          || bounds.contains(field)
-                          || (before.isRemnant() && parentIn(step.valueOf(before), field) != null)
-                          || Objects.equals(
-                              parentIn(value, field), parentIn(step.valueOf(before), field))));
+      kept = only(group, value, Hiding.boundsAndLinks(step.on(Row.EMPTY), group));
+      Cell noting = noting(floor, change, word);
+      noted = noting.equals(floor) ? row : row.with(noting.at(step.sequence()));
+      floor = noting;
     } else if (version == null || after.isRemnant()) {
       return row;
     } else {
@@ -136,9 +134,77 @@ record Remnants(Step step, boolean paysLeftDebt) {
         || (floor.owed() != null && !floor.owed().isAfter(remnant.sourceVersion()))) {
       return before.isRemnant()
           ? new Inheritance(step).withoutDependents(floor, row.with(floor.at(step.sequence())))
-          : row;
+          : noted;
     }
     return following(row.with(remnant), before, remnant);
+  }
+
+  /** Drops the links that were kept or taken over for parents that have turned out not to hide. */
+  Decision withoutHarmlessLinks(Cell cell) {
+    GroupSpec group = step.groupOf(cell);
+    Decision none = Decision.unchanged(Outcome.DUPLICATE, cell.version());
+    if (cell.version() == null || cell.owed() != null || !areLeftBy(group)) {
+      return none;
+    }
+    Fields value = cell.valueOrEmpty(step.largeValues());
+    if (!cell.isRemnant() && !LinkingChildren.hasTakenOver(value)) {
+      return none;
+    }
+    Set<Integer> hiding = Hiding.boundsAndLinks(step, group);
+    if (!cell.isRemnant()) {
+      Fields own = new LinkingChildren(group).withoutTakenOver(value, hiding);
+      return own.equals(value)
+          ? none
+          : step.store(
+              new SourceRules(step, cell)
+                  .valued(
+                      requireNonNull(cell.sourceVersion()),
+                      own,
+                      null,
+                      cell.bulk(),
+                      cell.writtenAt(),
+                      cell.marks()));
+    }
+    Fields kept = only(group, value, hiding);
+    if (kept.equals(value)) {
+      return none;
+    }
+    Cell floor = floorOf(cell).at(step.sequence());
+    Cell left =
+        remnant(group, floor, cell.highestShown(), requireNonNull(cell.marks().remnantOf()), kept);
+    return kept.equals(Fields.EMPTY)
+        ? step.changed(
+            Outcome.APPLIED,
+            requireNonNull(cell.version()),
+            new Inheritance(step).withoutDependents(floor, step.row().with(floor)))
+        : step.changed(
+            Outcome.APPLIED,
+            requireNonNull(left.version()),
+            following(step.row().with(left), cell, left));
+  }
+
+  private boolean isOfEarlierItem(Change change) {
+    Life life = new Lives(step).life();
+    return life != null && Life.isNamed(change.life()) && life.isAfter(change.life());
+  }
+
+  /**
+   * The floor, with a note of a whole value that names its life, so that an older one loses to it
+   * even if it leaves nothing. {@link EndedLives} notes those of a group with a {@code hide_when}.
+   */
+  private Cell noting(Cell floor, Change change, Change.Versioned word) {
+    GroupSpec group = step.groupOf(floor);
+    Change.Children line = childrenIn(word, group);
+    if (!Life.isNamed(change.life())
+        || new Tombstones(step).takesWrites(group)
+        || (line != null && line.extent() != Change.Children.Extent.ALL)) {
+      return floor;
+    }
+    List<LastWrite> ended = new ArrayList<>(floor.marks().lineage().ended());
+    ended.removeIf(write -> !write.hides());
+    ended.add(new LastWrite(requireNonNull(change.life()), word.version(), false));
+    return floor.withMarks(
+        floor.marks().withLineage(floor.marks().lineage().withEnded(List.copyOf(ended))));
   }
 
   private Fields valueAfter(Change.Versioned word, Cell before) {
@@ -161,12 +227,6 @@ record Remnants(Step step, boolean paysLeftDebt) {
     return group.many()
         ? new LinkingChildren(group).only(value, fields)
         : FieldEdits.only(value, fields);
-  }
-
-  private static @Nullable Object parentIn(Fields value, int link) {
-    return value.get(link) instanceof List<?> names
-        ? Iterables.getFirst(names, null)
-        : value.get(link);
   }
 
   /** An edit lifts only what it states. The rest of what still hides becomes the item's own. */
@@ -204,6 +264,22 @@ record Remnants(Step step, boolean paysLeftDebt) {
         || (group.many() ? childrenIn(word, group) == null : !(word instanceof Change.Valued))
         || (change.life() != null && life != null && life.isAfter(change.life()))) {
       return false;
+    }
+    Life named = change.life();
+    if (Life.isNamed(named)) {
+      LifeVersion line = new LifeVersion(named, word.version());
+      Life ofLastWord = cell.namedLife();
+      for (LastWrite write : cell.marks().lineage().ended()) {
+        if (write.child() == 0
+            && !paysLeftDebt
+            && !line.isAfter(new LifeVersion(write.life(), write.version()))) {
+          return false;
+        }
+        ofLastWord = write.version().equals(cell.marks().remnantOf()) ? write.life() : ofLastWord;
+      }
+      if (ofLastWord != null && requireNonNull(named).isAfter(ofLastWord)) {
+        return true;
+      }
     }
     boolean countsAnew = paysLeftDebt || (change.life() != null && QuotedLives.hasGoneBack(cell));
     Version last =

@@ -102,7 +102,7 @@ public final class WriteRules {
     if (group == null || !step.edition().isSince06()) {
       return decideInOneUnit(change);
     }
-    return new FormerTables(step, group)
+    Decision decision = new FormerTables(step, group)
         .decide(
             change,
             comparable ->
@@ -110,6 +110,18 @@ public final class WriteRules {
                     .decide(
                         change,
                         (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted)));
+    return TableRows.owing(step, change, decision);
+  }
+
+  /** Decides what a group loses of a deleted item's links, once a parent has been read. */
+  public Decision afterReadingParent(int groupWithLink) {
+    Cell cell = step.row().cell(groupWithLink);
+    GroupSpec group = step.configuration().group(cell.group());
+    Decision decision =
+        step.edition().isSince06() && group != null && (cell.isRemnant() || group.many())
+            ? new Remnants(step, false).withoutHarmlessLinks(cell)
+            : Decision.unchanged(Outcome.DUPLICATE, cell.version());
+    return decision.row() == null ? decision : following(cell.group(), false, decision);
   }
 
   private Decision decideInOneUnit(Change change) {
@@ -137,16 +149,17 @@ public final class WriteRules {
 
   private Decision decide(Change change, Function<Change, Decision> rules) {
     try {
-      Decision decision = Dependents.following(step, change.group(), rules.apply(change));
-      return new Models(step)
-          .following(
-              Parents.isParent(change.id())
-                  ? decision
-                  : new SeveralInputs(step).following(decision));
+      return following(change.group(), Parents.isParent(change.id()), rules.apply(change));
     } catch (InvalidInputException e) {
       // The entry is committed, so a throw would stop every replica at every start.
       return Decision.invalid(requireNonNull(e.getMessage()));
     }
+  }
+
+  private Decision following(int group, boolean isParent, Decision decided) {
+    Decision decision = Dependents.following(step, group, decided);
+    return new Models(step)
+        .following(isParent ? decision : new SeveralInputs(step).following(decision));
   }
 
   Decision decideInPlace(Change change) {

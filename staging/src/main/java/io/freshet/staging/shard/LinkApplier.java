@@ -17,6 +17,7 @@ import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.ParentChange;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.rules.SecondHops;
+import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.wire.Backfill;
 import io.freshet.staging.wire.Inheritance;
 import io.freshet.staging.wire.LinkBatch;
@@ -174,6 +175,22 @@ final class LinkApplier {
         }
       }
       shard.commit(held, after, cell.group(), requireNonNull(cell.latest()), nowNanos);
+      if (was.owed() != null && cell.owed() == null) {
+        dropHarmlessLinks(shard.rows.get(held.id), requireNonNull(shard.linkedGroup(cell.group())));
+      }
+    }
+  }
+
+  private void dropHarmlessLinks(Rows.Held held, GroupSpec linked) {
+    Configuration configuration = requireNonNull(shard.configuration());
+    int group = configuration.inputsOf(linked).getLast().group();
+    WriteRules.Decision decision =
+        new WriteRules(configuration, held.row, held, false, shard.sequence() + 1, edition)
+            .afterReadingParent(group);
+    Row row = decision.row();
+    if (row != null) {
+      shard.indexLinks(held, row, false, edition);
+      shard.commit(held, row, group, requireNonNull(decision.version()), nowNanos);
     }
   }
 

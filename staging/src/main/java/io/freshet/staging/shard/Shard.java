@@ -534,7 +534,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     }
   }
 
-  private void indexLinks(Rows.Held before, Row after, boolean bulk, Edition edition) {
+  void indexLinks(Rows.Held before, Row after, boolean bulk, Edition edition) {
     if (Parents.isParent(before.id)) {
       GroupSpec group = requireNonNull(configuration).group(Parents.groupOf(before.id));
       if (group != null && group.many()) {

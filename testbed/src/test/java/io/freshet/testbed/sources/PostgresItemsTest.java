@@ -118,6 +118,54 @@ class PostgresItemsTest extends PostgresFixture {
     rig.expect("a", "stats", "{'views':2}");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherWritersNextItemGetsTheRowsThatTheTableStillHas(boolean namesLives) {
+    sql("create table ratings (id text primary key, stars text)");
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {title: text}}
+          rating: {fields: {stars: long}}
+        sources:
+          db:
+            type: postgres
+            url: "%s"
+            tables: [{table: ratings, group: rating}]
+        """
+            .formatted(server.url(database));
+    rig.close();
+    rig = new Rig(yaml, folder);
+    startWithoutAudit(yaml);
+    List<String> ids = List.of("kept", "refused", "gone", "early");
+    int catalog = rig.group("catalog");
+    for (String id : ids) {
+      Change old = new Change.Put(ItemId.of(id), catalog, Version.of(1), Fields.of("old"));
+      rig.write(old.in(namesLives ? new Life(Version.of(1)) : null));
+    }
+    rig.write(new Change.Delete(ItemId.of("early"), catalog, Version.of(2)));
+    sql("insert into ratings values ('kept', '3'), ('refused', 'many'), ('gone', '4')");
+    sql("insert into ratings values ('early', '5'); delete from ratings where id = 'gone'");
+    awaitSlot();
+
+    for (String id : ids) {
+      if (!namesLives) {
+        rig.write(new Change.Delete(ItemId.of(id), catalog, Version.of(2)));
+      }
+      Change next = new Change.Create(ItemId.of(id), catalog, Version.of(3), Fields.of("new"));
+      rig.write(next.in(namesLives ? new Life(Version.of(2)) : null));
+    }
+
+    assertThat(rig.shown("refused", "rating")).isEqualTo("pending");
+    rig.expect("kept", "rating", "{'stars':3}");
+    rig.expect("early", "rating", "{'stars':5}");
+    rig.expect("gone", "rating", "{}");
+    sql("update ratings set stars = '2'");
+    rig.expect("refused", "rating", "{'stars':2}");
+    rig.expect("kept", "rating", "{'stars':2}");
+  }
+
   @Test
   void rowOfAnotherTableMayComeBeforeTheCreation() {
     String yaml = yamlWithOffers();
