@@ -17,6 +17,7 @@ A tombstone reads no parents, so `Remnants.keeping` took a late link only in pla
 
 Every late link that could lead to a ban or a time is kept, and those special cases are gone. Once the next item has read the parent, a harmless link is dropped, so no later ban hides the item.
 A child that the new item takes over meanwhile has a stamp in its version, and is dropped in the same step.
+A first try dropped the link after any read. That lost a ban if a restore loaded the item before its parent, so only a live read counts.
 
 ## The test
 
@@ -26,5 +27,5 @@ Two older tests now expect no group where a harmless link had left an empty one.
 ## The cost
 
 A tombstone holds a late link even to a harmless parent, also after an erasure. If that parent is banned before the id is used again, the next item is hidden.
-A living item is hidden for one read of the parent when an older life's link arrives.
+A living item is hidden for one read of the parent when an older life's link arrives. That read is live work, even for a bulk row.
 By reading, an `add` or a `patch` still takes over a link that was unread at the delete, if it comes before the new item has read that parent.

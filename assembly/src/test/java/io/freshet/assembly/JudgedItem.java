@@ -137,7 +137,7 @@ final class JudgedItem {
           SecondHops.following(
               SecondHops.in(configuration), row, row.with(copy), JudgedItem::leftOut, false));
     }
-    if (copy != null && cell.owed() != null && copy.owed() == null) {
+    if (copy != null && cell.owed() != null && !cell.bulk() && copy.owed() == null) {
       Row after =
           new WriteRules(configuration, row(ID), JudgedItem::leftOut, false, ++sequence)
               .afterReadingParent(configuration.inputsOf(group).getLast().group())

@@ -357,16 +357,15 @@ class LinkedGroupsTest {
 
   @Test
   void aDeletedItemsLateLinkStaysOnlyIfItsParentHides() {
-    StagingCluster cluster =
-        new StagingCluster(
-            1,
-            """
-            owner: catalog
-            groups:
-              catalog: {fields: {title: text}}
-              creator: {link: upload.by, fields: {state: keyword}, hide_when: {state: [banned]}}
-              upload: {fields: {by: keyword}}
-            """);
+    String yaml =
+        """
+        owner: catalog
+        groups:
+          catalog: {fields: {title: text}}
+          creator: {link: upload.by, fields: {state: keyword}, hide_when: {state: [banned]}}
+          upload: {fields: {by: keyword}}
+        """;
+    StagingCluster cluster = new StagingCluster(1, yaml);
     int upload = cluster.configuration().group("upload").id();
     cluster.write(List.of(state("banned", 1, "banned")));
     for (String name : List.of("banned", "harmless")) {
@@ -385,6 +384,21 @@ class LinkedGroupsTest {
         .allSatisfy(item ->
             assertThat(item.row().cell(CREATOR).fields())
                 .isEqualTo(item.id().equals(ItemId.of("banned")) ? Fields.of("banned") : null));
+
+    // A restore may load an item before its parent.
+    ItemId id = ItemId.of("banned");
+    List<Change.RestoreCell> saved =
+        cluster.world.await(cluster.staging().read(id)).cells().stream()
+            .filter(cell -> cell.group() != CREATOR)
+            .map(cell -> new Change.RestoreCell(id, cell, null))
+            .toList();
+    StagingCluster restored = new StagingCluster(2, yaml);
+    restored.world.runFor(Duration.ofSeconds(10));
+    restored.world.await(
+        restored.staging().write(restored.configuration(), Origin.bulk("restore"), saved));
+    restored.world.runFor(Duration.ofSeconds(5));
+    restored.settle(restored.write(List.of(state("banned", 1, "banned"))));
+    assertThat(creatorCells(restored)).map(Cell::fields).containsExactly(Fields.of("banned"));
   }
 
   private static Change state(String creator, long version, String state) {

@@ -229,9 +229,7 @@ class OverloadTest {
     cluster.write(List.of(inLife(1, old)));
     throttle(cluster, lacksRoom);
     List<Change> lines =
-        List.of(
-            inLife(2, title(A, 1, "brief")),
-            new Change.Delete(A, CATALOG, Version.of(2)));
+        List.of(inLife(2, title(A, 1, "brief")), new Change.Delete(A, CATALOG, Version.of(2)));
 
     recoverAndResend(cluster, lines, send(cluster, lines));
 

@@ -47,7 +47,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
 
     /** A debt that names no transaction may be for the row of any commit up to its own. */
     boolean holdsUp(Version debt) {
-      return debt.part(XID_PART) != 0 && !TableRows.isAsked(debt)
+      return (debt.part(XID_PART) != 0 && !TableRows.isAsked(debt))
           ? xids.contains(debt.part(XID_PART) & ~HarmlessDebts.MARK)
           : firstCommit != Long.MAX_VALUE && firstCommit <= debt.part(1);
     }

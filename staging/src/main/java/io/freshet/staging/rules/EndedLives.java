@@ -80,10 +80,11 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
     if (isSince06 && change.stated() instanceof Change.Announce(_, _, Version announced)) {
       // Its value is known, or its source has gone on to a later life and could never give it.
       boolean isKnown =
-          remembers() && ended().stream()
-              .anyMatch(last ->
-                  !new LifeVersion(life, announced)
-                      .isAfter(new LifeVersion(last.life(), last.version())));
+          remembers()
+              && ended().stream()
+                  .anyMatch(last ->
+                      !new LifeVersion(life, announced)
+                          .isAfter(new LifeVersion(last.life(), last.version())));
       return isOlder || isKnown ? lost : null;
     }
     if (remembers() && (isOlder || isOver) && change instanceof Change.Children line) {

@@ -89,7 +89,8 @@ record LinkingChildren(GroupSpec group) {
     Fields list = written;
     for (Child old : unstated) {
       Fields links = FieldEdits.only(old.fields(), open);
-      list = links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), inherited, links));
+      list =
+          links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), inherited, links));
     }
     return list;
   }

@@ -136,7 +136,9 @@ record Remnants(Step step, boolean paysLeftDebt) {
           ? new Inheritance(step).withoutDependents(floor, row.with(floor.at(step.sequence())))
           : noted;
     }
-    return following(row.with(remnant), before, remnant);
+    // Only a live read of its parent drops a harmless link.
+    return new Remnants(step.asBulkWork(false), paysLeftDebt)
+        .following(row.with(remnant), before, remnant);
   }
 
   /** Drops the links that were kept or taken over for parents that have turned out not to hide. */

@@ -102,14 +102,16 @@ public final class WriteRules {
     if (group == null || !step.edition().isSince06()) {
       return decideInOneUnit(change);
     }
-    Decision decision = new FormerTables(step, group)
-        .decide(
-            change,
-            comparable ->
-                new VersionUnits(comparable, group)
-                    .decide(
-                        change,
-                        (counting, counted) -> new WriteRules(counting).decideInOneUnit(counted)));
+    Decision decision =
+        new FormerTables(step, group)
+            .decide(
+                change,
+                comparable ->
+                    new VersionUnits(comparable, group)
+                        .decide(
+                            change,
+                            (counting, counted) ->
+                                new WriteRules(counting).decideInOneUnit(counted)));
     return TableRows.owing(step, change, decision);
   }
 

@@ -175,7 +175,8 @@ final class LinkApplier {
         }
       }
       shard.commit(held, after, cell.group(), requireNonNull(cell.latest()), nowNanos);
-      if (was.owed() != null && cell.owed() == null) {
+      // Bulk reads prove nothing harmless: a restore may have yet to load the parent.
+      if (was.owed() != null && !was.bulk() && cell.owed() == null) {
         dropHarmlessLinks(shard.rows.get(held.id), requireNonNull(shard.linkedGroup(cell.group())));
       }
     }
