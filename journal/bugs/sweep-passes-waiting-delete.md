@@ -29,7 +29,8 @@ A delete that a late partition brings only after a truncation's sweep is [still 
 
 ## The test
 
-`StandingTakedownsTest`. A stand-in for Connect reports a failed task, which keeps the delete waiting until the sweep is over. No test has deletes that wait behind a snapshot, or that have found no room.
+`StandingTakedownsTest`. A stand-in for Connect reports a failed task, which keeps the delete waiting until the sweep is over. No test has deletes that wait behind a snapshot.
+One run that was not kept as a test had 28 MB of deletes before a truncation, more than may wait in memory, and 700 letters. It ended right.
 
 ## The cost
 
