@@ -7,11 +7,13 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.SignatureException;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,6 +31,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -82,6 +85,12 @@ record Authority(X509CertificateHolder certificate, PrivateKey key) {
 
   /** A certificate for nodes that clients reach under any of these names or addresses. */
   Pem issue(List<String> hosts) throws GeneralSecurityException, IOException {
+    Instant end = certificate.getNotAfter().toInstant();
+    if (end.isBefore(Instant.now())) {
+      throw new InvalidInputException(
+          "the authority expired at %s, so nobody would trust what it signs. Give an empty folder to make a new one, for every node and client"
+              .formatted(end));
+    }
     KeyPair pair = newKeyPair();
     GeneralName[] names =
         hosts.stream()
@@ -106,7 +115,22 @@ record Authority(X509CertificateHolder certificate, PrivateKey key) {
                 false,
                 new JcaX509ExtensionUtils()
                     .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
-    return toPem(sign(draft, key), pair.getPrivate());
+    X509CertificateHolder issued = sign(draft, key);
+    if (!vouchesFor(issued)) {
+      throw new InvalidInputException(
+          "ca.key is not the key of ca.pem. Put back the pair that this command made together");
+    }
+    return toPem(issued, pair.getPrivate());
+  }
+
+  private boolean vouchesFor(X509CertificateHolder issued) throws GeneralSecurityException {
+    JcaX509CertificateConverter converter = new JcaX509CertificateConverter();
+    try {
+      converter.getCertificate(issued).verify(converter.getCertificate(certificate).getPublicKey());
+      return true;
+    } catch (SignatureException | InvalidKeyException _) {
+      return false;
+    }
   }
 
   private static X509v3CertificateBuilder draft(
