@@ -81,6 +81,10 @@ public final class SearchReplicas implements Views {
   private final Set<Integer> ready = new HashSet<>();
   private final Map<Key, Trailing> trailing = new HashMap<>();
   private volatile Loading loading = Loading.AT_START;
+
+  /** Completes once the workers have removed every index that was given up so far. */
+  private volatile CompletableFuture<Void> removals = CompletableFuture.allOf();
+
   private long servingIndex;
   private boolean closed;
 
@@ -190,6 +194,7 @@ public final class SearchReplicas implements Views {
       boolean placedHere = map.placement(key.shard()).search().contains(env.self());
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
         requireNonNull(replicas.remove(key)).delete();
+        noteRemoval(key);
         headStarts.remove(key);
         trailing.remove(key);
       }
@@ -239,8 +244,13 @@ public final class SearchReplicas implements Views {
     for (Key key : judged) {
       if (!replicas.containsKey(key)) {
         workerOf(key).execute(() -> remove(key));
+        noteRemoval(key);
       }
     }
+  }
+
+  private void noteRemoval(Key key) {
+    removals = CompletableFuture.allOf(removals, Futures.run(env.loop(), workerOf(key), () -> {}));
   }
 
   private void remove(Key leftover) {
@@ -367,8 +377,14 @@ public final class SearchReplicas implements Views {
     }
   }
 
-  /** Those of this node's shards whose index may hold something that had gone by a fence. */
+  /**
+   * Those of this node's shards whose index may hold something that had gone by a fence. It waits
+   * until the files of dropped replicas are gone.
+   */
   public CompletableFuture<List<Integer>> unclean(Fence fence) {
+    if (!removals.isDone()) {
+      return removals.thenCompose(_ -> unclean(fence));
+    }
     List<Key> keys = List.copyOf(replicas.keySet());
     return Futures.supply(
         env.loop(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.control.ClusterMap;
+import io.freshet.control.ClusterView;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.model.Cell;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,6 +49,7 @@ class CleaningTest {
   @TempDir Path folder;
   private final World world = new World(1);
   private Environment env = world.node("node").environment();
+  private final View view = new View();
   private ShardIndexes indexes;
   private SearchReplicas replicas;
 
@@ -118,13 +121,43 @@ class CleaningTest {
     assertThat(world.await(replicas.unclean(order))).isEmpty();
   }
 
+  @Test
+  void aReplicaThatWasDroppedCountsUntilItsFilesAreGone() {
+    // Its worker has these to do first.
+    IntStream.range(0, 50).forEach(_ -> {
+      var _ = replicas.clean(0, ITEMS);
+    });
+    view.listener.accept(mapWith(List.of()));
+
+    assertThat(world.await(replicas.unclean(new Fence(new TreeMap<>(Map.of(0, 1L)))))).isEmpty();
+    assertThat(folder.resolve("shard-0-index-0")).doesNotExist();
+  }
+
+  private final class View implements ClusterView {
+    Consumer<ClusterMap> listener = _ -> {};
+
+    @Override
+    public ClusterMap map() {
+      return mapWith(List.of(env.self()));
+    }
+
+    @Override
+    public void watch(Consumer<ClusterMap> listener) {
+      this.listener = listener;
+      listener.accept(map());
+    }
+  }
+
   private void open() {
+    replicas = new SearchReplicas(env, view, indexes, (_, _) -> {});
+  }
+
+  private ClusterMap mapWith(List<NodeId> search) {
     List<NodeId> self = List.of(env.self());
     TreeMap<NodeId, NodeInfo> nodes =
         new TreeMap<>(Map.of(env.self(), new NodeInfo(env.self(), Set.of(), "", "", true, false)));
-    List<Placement> shards = List.of(new Placement(0, 0, self, self, self));
-    ClusterMap map = new ClusterMap(1, "", nodes, shards, CONFIGURATION, new TreeMap<>());
-    replicas = new SearchReplicas(env, new LeftBehindTest.OneMap(map), indexes, (_, _) -> {});
+    List<Placement> shards = List.of(new Placement(0, 0, self, search, search));
+    return new ClusterMap(1, "", nodes, shards, CONFIGURATION, new TreeMap<>());
   }
 
   private Cleaning clean() {
