@@ -74,6 +74,24 @@ class BulkDebtsTest {
     assertThat(owing(TOKENS, false)).isEmpty();
   }
 
+  @Test
+  void deleteThatWaitsForItsInsertIsNotOverdueUnlikeOtherHolds() {
+    StagingCluster plain =
+        new StagingCluster(1, "{owner: catalog, groups: {catalog: {fields: {title: text}}}}");
+    ItemId id = IDS.getFirst();
+    int shard = plain.map().shardOf(id);
+    plain.write(List.of(new Change.Put(id, CATALOG, ONE, Fields.of("a"))));
+
+    plain.write(List.of(new Change.Withhold(id, CATALOG, ONE, Cell.HIDING_IN_DOUBT)));
+    Staging.ShardStatus waiting = plain.world.await(plain.staging().status(shard));
+    plain.write(List.of(new Change.Withhold(id, CATALOG, ONE, 5000)));
+    Staging.ShardStatus refused = plain.world.await(plain.staging().status(shard));
+
+    assertThat(List.of(waiting, refused)).allMatch(status -> status.owed().get(CATALOG) == 1);
+    assertThat(waiting.owedFor().get(CATALOG)).isZero();
+    assertThat(refused.owedFor().get(CATALOG)).isPositive();
+  }
+
   private void announce(Origin origin, int group, List<ItemId> ids) {
     cluster.write(origin, ids.stream().map(id -> new Change.Announce(id, group, ONE)).toList());
   }

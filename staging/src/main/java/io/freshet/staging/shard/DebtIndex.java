@@ -7,6 +7,7 @@ import io.freshet.model.Row;
 import io.freshet.model.RowKeys;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.staging.rules.Holds;
 import io.freshet.staging.rules.LinkRules;
 import io.freshet.staging.rules.Parents;
 import java.nio.ByteBuffer;
@@ -69,6 +70,7 @@ public final class DebtIndex {
    * bulk. An announced one is, if a lookup pays it and only bulk rows have raised it.
    *
    * @param group null if it was removed for good
+   * @param isOwner whether the group owns the items
    * @param byBulk whether a bulk row made the change
    */
   void update(
@@ -76,13 +78,25 @@ public final class DebtIndex {
       Cell before,
       Cell after,
       @Nullable GroupSpec group,
+      boolean isOwner,
       boolean byBulk,
       long nowNanos) {
     int from = holderOf(id, before);
     int bulk = list(after.group(), true);
     boolean staysBulk = from == bulk && (byBulk || Objects.equals(before.owed(), after.owed()));
-    int to = listFor(after, group, staysBulk || (from == NO_LIST && byBulk));
+    int to =
+        isOwner && waitsToBeDeleted(after, group)
+            ? bulk
+            : listFor(after, group, staysBulk || (from == NO_LIST && byBulk));
     move(id, from, to, new Moment(nowNanos, after.changedAt()));
+  }
+
+  /** Such an item is hidden already and its connector waits on purpose, so nothing is overdue. */
+  private static boolean waitsToBeDeleted(Cell owner, @Nullable GroupSpec group) {
+    return group != null
+        && group.lookup() == null
+        && owner.hidesInDoubt()
+        && Holds.owesOnlyADoubt(owner);
   }
 
   /**

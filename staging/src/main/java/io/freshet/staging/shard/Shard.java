@@ -575,7 +575,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
     int group = is.group();
     if (was.owed() != null || is.owed() != null) {
       if (!Parents.isParent(id)) {
-        debts.update(id, was, is, specOf(group), bulk, now);
+        debts.update(id, was, is, specOf(group), group == current.owner(), bulk, now);
       } else if (Parents.groupOf(id) == group) {
         // A first hop's parent has a cell of the second hop too, which nobody pays.
         debts.updateParent(id, is, bulk, now);
