@@ -1,19 +1,27 @@
 # offline-partition-stops-snapshot-rows
 
-Status: open
+Status: fixed
 Rank: 3
 
-An offline partition still stops the others, if one has a snapshot's row.
+An offline partition still stopped the others, if one had a snapshot's row.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code, with three real brokers and Debezium. A takedown behind the row was still served after 80 s, with its source named.
 
-Rank: 3 (late, and marked); 94c83d55 misses it. Nearest kind: 5.
+## The cause
 
-- **Promise.** K1, B6.
-- **Trigger.** Three real brokers and Debezium. A blocking snapshot and a takedown are unread when the node starts, and another partition has no leader. The control has no snapshot.
-- **Expected and got.** 404. The item is still served after 80 s, until the broker returns.
-- **Runs.** 2 of 2; 0 of 1 in the control.
-- **Cause (read).** `TopicReader.sumOfOldestOffsets` asks for all partitions, the offline one too.
-- **A fix to try.** Note the sum as unknown while a partition is offline.
+`TopicReader.sumOfOldestOffsets` asked about all partitions, which waits a minute and throws.
+
+## The fix
+
+It asks only about those that are being read, and waits 5 s. The others count as 0. Oldest offsets only rise, so an equal sum later still proves that nothing was dropped.
+
+## The test
+
+`OffsetsTest.partitionWithoutALeaderHoldsUpNoRowOfASnapshot`, with two real brokers. The tester's case is right.
+Its signal is the connector's first change, so its snapshot looks like a start and closes searches until the partition is back. After an earlier change, the takedown is applied and searches stay open.
+
+## The cost
+
+If the offline partition has dropped everything before the snapshot, that snapshot is not known to be whole, and is not swept.

@@ -375,10 +375,14 @@ final class TopicReader {
     }
   }
 
+  /**
+   * A partition that is not read counts as 0. Oldest offsets only rise, so an equal sum still proves
+   * that nothing was dropped. A leader that has gone since makes this throw, for a new reader.
+   */
   private long sumOfOldestOffsets(String topic) {
     return TopicReload.sum(
         consumer.beginningOffsets(
-            partitions.stream().filter(each -> each.topic().equals(topic)).toList()));
+            Sets.filter(progress.keySet(), each -> each.topic().equals(topic)), KafkaSource.BROKER_PATIENCE));
   }
 
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)

@@ -303,6 +303,36 @@ class OffsetsTest extends KafkaFixture {
   }
 
   @Test
+  void partitionWithoutALeaderHoldsUpNoRowOfASnapshot() throws Exception {
+    String event =
+        "{'op':'%s','after':{'id':'%s'},'source':{'snapshot':'%s','lsn':%d,'ts_ms':%4$d}}"
+            .replace('\'', '"');
+    String settings = "group: catalog, format: debezium";
+    start(settings);
+    settle();
+    try (KafkaBroker second = broker.second();
+        Admin admin = broker.admin()) {
+      NewTopic split = new NewTopic(other, Map.of(0, List.of(1), 1, List.of(2)));
+      Rig.eventually(() -> assertThat(admin.describeCluster().nodes().get()).hasSize(2));
+      admin.createTopics(List.of(split)).all().get();
+      producer.send(new ProducerRecord<>(other, 1, "a", event.formatted("c", "a", false, 1))).get();
+      restart(yaml(settings).replace(topic, other));
+      awaitCheckpoint(other + "\",\"partition\":1,\"next\":1");
+      rig.stop();
+      second.kill();
+      Rig.eventually(() -> assertThat(admin.describeCluster().nodes().get()).hasSize(1));
+
+      producer.send(new ProducerRecord<>(other, 0, "b", event.formatted("r", "b", "first", 2)));
+
+      rig.start().expect("b", "catalog", "{}");
+    } finally {
+      try (Admin admin = broker.admin()) {
+        admin.unregisterBroker(2).all().get();
+      }
+    }
+  }
+
+  @Test
   void eventsThatATopicDroppedWhileItWasUnlistedAreAGap() throws Exception {
     broker.createTopic(other, 1);
     producer.send(new ProducerRecord<>(other, "before", EMPTY));
