@@ -126,10 +126,5 @@ All come from reading.
 
 | For | Idea |
 |---|---|
-| `offline-partition-stops-snapshot-rows` | `TopicReader.sumOfOldestOffsets` asks about the partition without a leader. Give -1 unless all partitions are held, since 0 counts as proof |
-| `fenced-import-lifts-later-takedown` | `Places.confirmed` keeps the old `writtenAt`, which `SourceRules.correct` compares with the fence. Advance it, and delete `Sources.hiddenAmong` and `ReloadedRows.mayOverrule` |
-| `complete-import-keeps-rows-from-truncation` | `UnorderedRows.overruling` corrects equal rows too, which drops `valueAt` |
-| `plain-delete-makes-cluster-unhealthy` | `DebtIndex.oldestNanos` counts the hold of `MovedRows` as an overdue debt |
-| Certificates | `Authority.issue` checks neither the authority's expiry nor that its key fits |
-| Erasure | `SearchReplicas.unclean` forgets a dropped replica before its worker has deleted the files |
+| Snapshots | If a signal is the first change that PostgreSQL's connector streams, its blocking snapshot looks like a start, and closes searches until it is swept (seen) |
 | Suggestions | Each shard sends four spellings, so the best of all may be missed |

@@ -8,10 +8,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
-| 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot. | [Case](../../testbed/open-bugs/connectors/fenced-import-lifts-later-takedown/show.py) |
-| 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | After a complete import of equal rows, a truncation withdraws none of them. | [Case](../../testbed/open-bugs/connectors/complete-import-keeps-rows-from-truncation/show.py) |
-| 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stops the others, if one has a snapshot's row. | [Case](../../testbed/open-bugs/connectors/offline-partition-stops-snapshot-rows/show.py) |
-| 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete makes the cluster unhealthy for some minutes. | [Case](../../testbed/open-bugs/connectors/plain-delete-makes-cluster-unhealthy/show.py) |
 | 3 | [second-change-unmarks-old-weights](second-change-unmarks-old-weights.md) | A second change of configuration unmarks a thawed node's old weights. | [Case](../../testbed/open-bugs/core/second-change-unmarks-old-weights/show.py) |
 
 ## Limits
@@ -345,6 +341,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [empty-s3-page-hides-delta-log](empty-s3-page-hides-delta-log.md) | An empty page of a listing hid a Delta table's log, so deleted rows were imported. |
 | 2 | [erased-value-stays-in-given-up-build](erased-value-stays-in-given-up-build.md) | An erased value stayed in the reason for a given-up build. |
 | 2 | [erasure-breaks-long-backup](erasure-breaks-long-backup.md) | A backup failed if erasure had passed a shard that it then read for five more minutes. |
+| 2 | [erasure-confirmed-before-dropped-index-is-gone](erasure-confirmed-before-dropped-index-is-gone.md) | A node could confirm an erasure while the files of a search replica that it had just given up were still on its disk. |
 | 2 | [erasure-misses-a-lost-index](erasure-misses-a-lost-index.md) | A node that lost a search replica, and was killed before it had deleted the files, kept them for good. `freshet erase` then confirmed an erasure although the value was still on that disk. |
 | 2 | [erasure-takes-room-for-items](erasure-takes-room-for-items.md) | The copy of an index took memory that the node lacked, and edits were refused meanwhile. |
 | 2 | [erasure-waits-for-unused-table](erasure-waits-for-unused-table.md) | An erasure never ended on a quiet shard, and said only that a node was writing its store anew. |
@@ -356,6 +353,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [feed-misses-new-hide-rule](feed-misses-new-hide-rule.md) | The feed of records said nothing when a change of configuration hid items, so a sink served them for good. |
 | 2 | [feed-parents-exhaust-heap](feed-parents-exhaust-heap.md) | Readers of `/v1/feed/records` ran a node out of heap when small items were linked to many large parents. |
 | 2 | [feed-records-show-banned-creators-items-visible](feed-records-show-banned-creators-items-visible.md) | `/v1/feed/records` called a banned creator's items `visible` after the ban was acknowledged. |
+| 2 | [fenced-import-lifts-later-takedown](fenced-import-lifts-later-takedown.md) | A complete import did not bring back a pardon that a gap of Debezium's had lost, so the item stayed hidden until a snapshot. |
 | 2 | [filter-cuts-vector-recall](filter-cuts-vector-recall.md) | Vector recall fell to 39% under a filter that rejects the target's own cluster, and to 32% for a target unlike the stored vectors. |
 | 2 | [finish-passes-while-connect-is-away](finish-passes-while-connect-is-away.md) | `upgrade finish` passed while Kafka Connect was away, and searches closed when it returned. |
 | 2 | [follower-stuck-after-copy](follower-stuck-after-copy.md) | After a long copy of the store, a leader could stop sending entries to that follower, until the leader changed. |
@@ -537,6 +535,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [renamed-source-after-finish-changes-unit](renamed-source-after-finish-changes-unit.md) | If a source that 0.5.0 had read was renamed soon after `upgrade finish`, its times began to count microseconds, and every event became a dead letter. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
+| 2 | [renewal-issues-useless-certificate](renewal-issues-useless-certificate.md) | `freshet credentials` replaced a node's certificate with one that nobody trusts, if the authority had expired or `ca.key` was another authority's. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [renumbered-children-are-lost](renumbered-children-are-lost.md) | Renumbering children under a deferrable key lost all but the last. |
 | 2 | [reordered-inputs-are-swapped](reordered-inputs-are-swapped.md) | A new order of `from` swapped a service's inputs, and its wrong answers stayed. |
@@ -743,6 +742,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [children-cannot-fill-a-new-field](children-cannot-fill-a-new-field.md) | A child that was sent again with a new field was a conflict. |
 | 3 | [children-cannot-fill-new-field](children-cannot-fill-new-field.md) | A field that was added to children could not be filled at their present version. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
+| 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | A truncation kept the rows that a complete import had corrected, and asked about them. |
 | 3 | [connector-waits-behind-unknown-takedown](connector-waits-behind-unknown-takedown.md) | On a full shard, a throttled takedown of an unknown id held up its source's other takedowns. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [console-misleads](console-misleads.md) | The console gave a restart's time as an arrival, blamed the node for a mistyped key or a `%`, kept its map green beside problems, and could not explain the id `..`. |
@@ -819,6 +819,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [new-leader-forgets-late-copies](new-leader-forgets-late-copies.md) | If a parent's shard changed its leader just after a slow fan-out, a reply could lack the parent's change for over 5 s without `lagging`. |
 | 3 | [new-leader-stalls-on-backlog](new-leader-stalls-on-backlog.md) | A member that was handed the leadership before it had applied its log stalled its node, which was taken for dead. |
 | 3 | [next-index-table-scores-old-index](next-index-table-scores-old-index.md) | While queries switched to a rebuilt index, two nodes could score an item differently at one cut, with no `provisional_scores`. |
+| 3 | [offline-partition-stops-snapshot-rows](offline-partition-stops-snapshot-rows.md) | An offline partition still stopped the others, if one had a snapshot's row. |
 | 3 | [offline-partition-stops-the-others](offline-partition-stops-the-others.md) | A connector that started while one partition had no leader read none of the others. |
 | 3 | [old-backup-takedown-lifted-at-same-version](old-backup-takedown-lifted-at-same-version.md) | After a restore of a backup of 0.2.0 or earlier, a put with other content at a takedown's own version lifted it, where the first cluster had answered `conflict`. |
 | 3 | [old-manifest-stops-new-points](old-manifest-stops-new-points.md) | Damage to the only manifest of 0.2.0's point made the sound points in `format-4/` be refused too. |
@@ -835,6 +836,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [parquet-null-struct-in-map-drops-next-value](parquet-null-struct-in-map-drops-next-value.md) | In a Parquet map of structs that begin with a list of lists, a null value makes its own row and some sound ones bad rows, with exit 1. |
 | 3 | [partial-fails-with-short-timeout](partial-fails-with-short-timeout.md) | While a node with only copies was frozen, every search with `partial` and a timeout under about 80 ms failed with 503. |
 | 3 | [partial-fails-with-vector-id](partial-fails-with-vector-id.md) | A search with `partial` failed with 503 if `vector.id` named an item of the missing shard. |
+| 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete made the cluster unhealthy for some minutes. |
 | 3 | [postgres-test-marker-passed-batches](postgres-test-marker-passed-batches.md) | On a busy machine `PostgresWithdrawalTest.veryLargeReloadOfTakedownsLiftsNone` could count a transaction's changes while some of its batches were still on their way. |
 | 3 | [protobuf-decimal-of-python-client-refused](protobuf-decimal-of-python-client-refused.md) | A schema that imports Confluent's decimal as its Python client names it could not be read. |
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |

@@ -23,4 +23,4 @@ In such a group, a bulk row's version v is stored as [0, v], below every positio
 
 ## The cost
 
-A read and a second write for each row that loses. It lifts no takedown, so a lost pardon needs a snapshot: a tester showed that the first form (commit f84d2de1) lifted one that was repeated after the fence. Rows that 0.5.0 imported into such a group are replaced only by the stream, or by a fenced complete import.
+A read and a second write for each row that loses. A tester showed that the first form (commit f84d2de1) [lifted a takedown](fenced-import-lifts-later-takedown.md) that was repeated after the fence. Rows that 0.5.0 imported into such a group are replaced only by the stream, or by a fenced complete import.

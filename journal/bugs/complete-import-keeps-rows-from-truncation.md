@@ -1,20 +1,28 @@
 # complete-import-keeps-rows-from-truncation
 
-Status: open
+Status: fixed
 Rank: 3
 
-After a complete import of equal rows, a truncation withdraws none of them.
+A truncation kept the rows that a complete import had corrected, and asked about them.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code, with real PostgreSQL and Debezium.
 
-Rank: 3 (marked, and it asks for a yes; a regression of f84d2de1). Nearest kind: 4.
+## The cause
 
-- **Promise.** DZ7.
-- **Trigger.** Real PostgreSQL and Debezium. A fenced complete import has exactly the stored rows, with no gap. Then `TRUNCATE`. The control has no import.
-- **Expected and got.** No item. The row that was not changed since is served, and the source is paused with a question.
-- **Runs.** 2 of 2; 0 of 1 in the control; 0 of 1 on 0.5.0.
-- **Cause (read).** `UnorderedRows` corrects equal rows too, so they become another writer's.
-- **Elsewhere (not run).** A later snapshot's sweep; and such values are untraced for a compacted topic's sweep, which now closes searches.
-- **A fix to try.** Only mark an equal row as seen.
+The report blamed equal rows, but those are left alone. The case's rows differed by a trailing space, which an unquoted cell of CSV loses.
+Any row that differs is replaced by a correction, which forgot the place of the row's event, and so its topic and table. Later snapshots and compacted topics took it for another writer's too.
+
+## The fix
+
+A correction at the stored version keeps that place in a mark of its own, `correctedAt`, which only truncations and reloads read.
+Keeping `valueAt` would not do: the event, if it were read again, would conflict with the corrected value.
+
+## The test
+
+`KafkaTruncationTest.rowThatAnImportHasCorrectedGoesWithItsOwnTable`. The tester's case is right. No test covers the other sweeps.
+
+## The cost
+
+One more mark in format 8, of some 30 bytes in a corrected row. A row that only an import has brought is still another writer's.

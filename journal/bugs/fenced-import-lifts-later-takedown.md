@@ -1,21 +1,28 @@
 # fenced-import-lifts-later-takedown
 
-Status: open
+Status: fixed
 Rank: 2
 
-A complete import does not bring back a pardon that a gap of Debezium's has lost, so the item stays hidden until a snapshot.
-
-The report below is of an earlier form, in which the import lifted a takedown that had been repeated after its fence. That is mended by letting it lift none, which leaves this.
+A complete import did not bring back a pardon that a gap of Debezium's had lost, so the item stayed hidden until a snapshot.
 
 ## Who found it, and how it showed
 
-An independent tester, a model that wrote none of the code. This is its report. Its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code, with real PostgreSQL and Debezium. In its first form (commit f84d2de1) the import lifted a takedown that had been repeated after its fence. Letting it lift none mended that, and left this.
 
-It was a regression of commit f84d2de1, of rank 1.
+## The cause
 
-- **Promise.** GP5, B1; docs/gaps.md: "Later writes are kept".
-- **Trigger.** Real PostgreSQL and Debezium. A snapshot's row says `removed`. Retention loses its pardon. Fence and export; the row is taken down again; import. The control takes it down after the import.
-- **Expected and got.** Hidden. It is served, unmarked, in a healthy cluster. A later pardon is lost likewise. Rows that came by the stream are right.
-- **Runs.** 2 of 2; 0 of 1 in the control; 0 of 1 on 0.5.0 (`RELEASE=old`).
-- **Cause (likely).** A change equal to a snapshot's row does not move `Cell.attestedAt`, so `Corrections.replacesAnything` lets `UnorderedRows.overruling` replace it.
-- **A fix to try.** Let a new change of the log attest the cell, also if it is equal.
+An event that repeated the stored value kept that value's date, so no fence could be compared with it.
+
+## The fix
+
+Such an event now dates the value (`Places.writtenAnew`), and the import's correction conflicts with it in staging.
+An import may then lift a takedown, if the group has a gap and the row has come through a database's log.
+Deleting the guard altogether was weighed and not built. A plain topic's repeated takedown leaves no trace, and without a gap an export that differs is more likely from a replica that lags.
+
+## The test
+
+`ReloadsTest.takedownThatIsRepeatedAfterAFenceOutlastsItsImport`, and `StaleRepliesTest.completeImportBesideALogBringsWhatTheGapLostAndNoOldExportBeatsTheLog`. The tester's case is right, also with a version column that does not rise.
+
+## The cost
+
+A correction whose fence is older than a snapshot that repeats the wrong value now conflicts. Until `upgrade finish` an import lifts no takedown, and repeats from before the finish have no date, so take the fence after it.

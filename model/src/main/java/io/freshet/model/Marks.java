@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param floorOfLeftDebt if the debt is a deleted item's, the floor that the next item must pass
  * @param passedOver in a group that can hide, the highest announced version below the owed one
  *     whose value has not come
+ * @param correctedAt if the value corrects that of a database's event, where the event stood
  */
 public record Marks(
     @Nullable Version given,
@@ -58,7 +59,8 @@ public record Marks(
     long seenAt,
     @Nullable Version remnantOf,
     @Nullable Version floorOfLeftDebt,
-    @Nullable Version passedOver) {
+    @Nullable Version passedOver,
+    @Nullable Place correctedAt) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -120,7 +122,13 @@ public record Marks(
   private static final int HAS_LEFT_DEBT = 2097152;
   private static final int HAS_PASSED_OVER = 4194304;
   private static final int HAS_MORE_REPLACED = 8388608;
-  private static final int KNOWN_FLAGS = 24;
+  private static final int HAS_CORRECTED_AT = 16777216;
+  private static final int KNOWN_FLAGS = 25;
+
+  /** Where the last event of the value's row stood, which tells a sweep whose row it is. */
+  public @Nullable Place rowAt() {
+    return valueAt != null ? valueAt : correctedAt;
+  }
 
   public Marks withVersions(@Nullable Version newGiven, @Nullable Version newShown) {
     if (Objects.equals(newGiven, given) && Objects.equals(newShown, shown)) {
@@ -167,6 +175,10 @@ public record Marks(
 
   public Marks withValueAt(@Nullable Place place) {
     return with(draft -> draft.valueAt = place);
+  }
+
+  public Marks withCorrectedAt(@Nullable Place place) {
+    return with(draft -> draft.correctedAt = place);
   }
 
   public Marks withGone(boolean isGone) {
@@ -248,6 +260,7 @@ public record Marks(
         | (remnantOf != null ? HAS_REMNANT_OF : 0)
         | (floorOfLeftDebt != null ? HAS_LEFT_DEBT : 0)
         | (passedOver != null ? HAS_PASSED_OVER : 0)
+        | (correctedAt != null ? HAS_CORRECTED_AT : 0)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -268,7 +281,7 @@ public record Marks(
     if (withdrawnAt != 0) {
       out.varint(withdrawnAt);
     }
-    for (Place place : new @Nullable Place[] {lastDelete, lastCreation, valueAt}) {
+    for (Place place : new @Nullable Place[] {lastDelete, lastCreation, valueAt, correctedAt}) {
       if (place != null) {
         place.writeTo(out);
       }
@@ -331,6 +344,7 @@ public record Marks(
     read.lastDelete = (flags & HAS_LAST_DELETE) != 0 ? Place.readFrom(in) : null;
     read.lastCreation = (flags & HAS_LAST_CREATION) != 0 ? Place.readFrom(in) : null;
     read.valueAt = (flags & HAS_VALUE_AT) != 0 ? Place.readFrom(in) : null;
+    read.correctedAt = (flags & HAS_CORRECTED_AT) != 0 ? Place.readFrom(in) : null;
     List<Integer> gaps =
         (flags & HAS_GAPS) != 0
             ? Stream.generate(in::varint32).limit(in.varint32()).toList()
@@ -385,6 +399,7 @@ public record Marks(
     draft.remnantOf = remnantOf;
     draft.floorOfLeftDebt = floorOfLeftDebt;
     draft.passedOver = passedOver;
+    draft.correctedAt = correctedAt;
     change.accept(draft);
     return draft.build();
   }
@@ -411,6 +426,7 @@ public record Marks(
     @Nullable Version remnantOf;
     @Nullable Version floorOfLeftDebt;
     @Nullable Version passedOver;
+    @Nullable Place correctedAt;
 
     Marks build() {
       return new Marks(
@@ -434,7 +450,8 @@ public record Marks(
           seenAt,
           remnantOf,
           floorOfLeftDebt,
-          passedOver);
+          passedOver,
+          correctedAt);
     }
   }
 }

@@ -290,19 +290,28 @@ public final class Sources implements AutoCloseable {
         });
   }
 
-  /** The ids of those changes whose groups keep their items hidden now. */
+  /**
+   * The ids of those changes whose groups keep their items hidden now, and which no fence may
+   * reveal. Only a database's log dates a takedown that is repeated.
+   *
+   * @param withGaps the groups that may have lost a pardon
+   */
   public CompletableFuture<Set<ItemId>> hiddenAmong(
-      Configuration configuration, List<Change> changes) {
+      Configuration configuration, List<Change> changes, Set<Integer> withGaps) {
     return changes.isEmpty()
         ? completedFuture(Set.of())
         : inBackground(() -> {
           Set<ItemId> hidden = new HashSet<>();
+          Set<Integer> inDoubt = deployed().context.isSince06() ? withGaps : Set.of();
           Target.read(
                   deployed().context,
                   changes.stream().map(Target::of).toList(),
                   cell -> Sweep.withJudgedFieldsOnly(configuration, cell))
               .forEach((target, row) -> {
-                if (Sweep.keepsHidden(
+                boolean mayLackPardon =
+                    inDoubt.contains(target.group())
+                        && row.cell(target.group()).marks().lineage().isLogged();
+                if (!mayLackPardon && Sweep.keepsHidden(
                     configuration, requireNonNull(configuration.group(target.group())), row)) {
                   hidden.add(target.id());
                 }

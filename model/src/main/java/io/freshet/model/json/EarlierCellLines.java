@@ -113,6 +113,7 @@ final class EarlierCellLines {
             0,
             null,
             null,
+            null,
             null);
     Cell cell =
         new Cell(

@@ -217,7 +217,7 @@ record Reloads(
     }
     Evidence earlierRows =
         (_, cell, _) -> {
-          Change.Place value = cell.marks().valueAt();
+          Change.Place value = cell.marks().rowAt();
           return value != null
                   && streams.contains(value.stream())
                   && value.latestMillis() < taken.millis()

@@ -116,7 +116,7 @@ final class TopicReload implements AutoCloseable {
       if (reload.judge(id, cell, shard) == Evidence.Verdict.KEPT) {
         return Evidence.Verdict.KEPT;
       }
-      Change.Place value = cell.marks().valueAt();
+      Change.Place value = cell.marks().rowAt();
       TopicPartition partition = value == null ? null : streams.get(value.stream());
       if (!mayHaveLost
           && value != null
@@ -208,9 +208,9 @@ final class TopicReload implements AutoCloseable {
         scan.offsetsAt(own.values(), snapshot.first().place().sourceMillis());
     Evidence evidence =
         (id, cell, shard) -> {
-          Change.Place value = cell.marks().valueAt();
+          Change.Place value = cell.marks().rowAt();
           // A cell also changes with its item's delete, so an event's value goes by its place.
-          boolean isAnEvents = value != null && cell.owed() == null && !cell.marks().fetched();
+          boolean isAnEvents = cell.marks().valueAt() != null && cell.owed() == null && !cell.marks().fetched();
           if (isAnEvents
               ? reload.hasMarked(cell, shard)
               : reload.judge(id, cell, shard) == Verdict.KEPT) {
@@ -266,7 +266,7 @@ final class TopicReload implements AutoCloseable {
    * so the position or the time of sending must agree.
    */
   private static boolean isNewer(Cell cell, Snapshot snapshot, long firstSentSince) {
-    Change.Place change = requireNonNull(cell.marks().valueAt());
+    Change.Place change = requireNonNull(cell.marks().rowAt());
     Snapshot.Marker taken = snapshot.first();
     long reached = Math.max(change.sourcePosition(), cell.marks().lineage().logged().commit());
     boolean isHigher = taken.position() != 0 && reached >= taken.position();

@@ -100,7 +100,7 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
 
   @Override
   public Verdict judge(ItemId id, Cell cell, int shard) {
-    Change.Place value = cell.marks().valueAt();
+    Change.Place value = cell.marks().rowAt();
     if (value != null) {
       return hasComePastIt(value, cell.marks().lineage().logged()) ? Verdict.KEPT : judge(value);
     }
@@ -109,7 +109,7 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
 
   /** Whether only its table's name keeps a row from being gone, and no list tells names apart. */
   boolean mayEnd(ItemId id, Cell cell, int shard) {
-    Change.Place row = cell.marks().valueAt();
+    Change.Place row = cell.marks().rowAt();
     return listed.isEmpty()
         && row != null
         && row.table() != place.table()
@@ -149,6 +149,6 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
 
   @Override
   public Change stating(Change.Withdraw withdrawal, Cell cell) {
-    return new Change.Placed(withdrawal, against(place, endedBy, cell.marks().valueAt()));
+    return new Change.Placed(withdrawal, against(place, endedBy, cell.marks().rowAt()));
   }
 }

@@ -31,7 +31,7 @@ public record Reload(Context context, int group, Fence fence, Predicate<Cell> is
         context,
         group,
         Task.await(context.staging().fence()),
-        cell -> cell.marks().valueAt() != null || Holds.stampOf(cell) != 0);
+        cell -> cell.marks().rowAt() != null || Holds.stampOf(cell) != 0);
   }
 
   /** Returns once the marks are durable. */

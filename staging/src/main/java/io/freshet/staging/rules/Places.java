@@ -58,7 +58,8 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
     LogOrder order = new LogOrder(cell, deletedAt, place, log, holdsCell);
     Places places = new Places(step, order.place(), order);
     Decision decision =
-        places.notingSent(change, places.inLogOrder(change, cell, order), order.sent());
+        places.notingSent(
+            change, places.writtenAnew(cell, places.inLogOrder(change, cell, order)), order.sent());
     Row row = decision.row();
     boolean isRefused =
         log.needsOrder()
@@ -66,6 +67,22 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             && EarlyRows.isUnordered(
                 row.cell(cell.group()), row.cell(step.configuration().owner()));
     return isRefused ? step.conflict(cell, EarlyRows.UNORDERED) : decision;
+  }
+
+  /** An event that repeats the stored value writes it too, so no earlier fence may replace it. */
+  private Decision writtenAnew(Cell before, Decision decision) {
+    Row row = decision.row();
+    if (row == null || !step.edition().isSince06() || place.isAt(before.marks().valueAt())) {
+      return decision;
+    }
+    Cell cell = row.cell(before.group());
+    return cell.hasRow()
+            && cell.owed() == null
+            && place.isAt(cell.marks().valueAt())
+            && cell.writtenAt() < cell.changedAt()
+        ? step.changed(
+            decision.outcome(), requireNonNull(decision.version()), row.with(cell.withPrecedence(0)))
+        : decision;
   }
 
   /** Keeps what orders a snapshot's row against its item's delete, and against its own stream. */

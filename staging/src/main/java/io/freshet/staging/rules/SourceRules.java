@@ -353,7 +353,19 @@ record SourceRules(Step step, Cell cell) {
     Version owed = streamed != null && streamed.isAfter(version) ? streamed : null;
     Marks marks =
         marksFor(correct.fields()).withReplaced(new Corrections(step, cell).replacedBy(version));
+    if (mendsALoggedRow(version)) {
+      marks = marks.withCorrectedAt(cell.marks().rowAt());
+    }
     return step.store(
         valued(version, correct.fields(), owed, step.bulk(), correct.fence() + 1, marks));
+  }
+
+  /** Such a row stays its table's, though its event no longer stands for the value. */
+  private boolean mendsALoggedRow(Version version) {
+    return step.edition().isSince06()
+        && step.place() == null
+        && cell.hasRow()
+        && version.equals(cell.sourceVersion())
+        && cell.marks().lineage().isLogged();
   }
 }

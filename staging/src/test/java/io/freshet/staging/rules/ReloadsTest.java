@@ -5,14 +5,18 @@ import static io.freshet.staging.Fixtures.CATALOG;
 import static io.freshet.staging.Fixtures.ENGAGEMENT;
 import static io.freshet.staging.Fixtures.MODERATION;
 import static io.freshet.staging.Fixtures.put;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.LogEvent;
 import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a reload and its sweep do to a cell. */
 class ReloadsTest {
@@ -29,6 +33,30 @@ class ReloadsTest {
             item.bulk(
                 new Change.Correct(A, MODERATION, Version.of(1), Fields.of("right"), fence, null)))
         .isEqualTo(Outcome.APPLIED);
+  }
+
+  /** A position of 0 stands for a snapshot's row. The import saw a pardon that a gap has lost. */
+  @ParameterizedTest
+  @CsvSource({"POSITION, 0, 30", "POSITION, 10, 0", "COLUMN, 0, 30", "COLUMN, 10, 30"})
+  void takedownThatIsRepeatedAfterAFenceOutlastsItsImport(
+      LogEvent.Numbering numbering, long first, long second) {
+    takeDown(numbering, 1, first);
+    long fence = item.sequence;
+    takeDown(numbering, 3, second);
+
+    Version stored = requireNonNull(item.cell(MODERATION).sourceVersion());
+    assertThat(item.live(new Change.Correct(A, MODERATION, stored, Fields.of("ok"), fence, null)))
+        .isEqualTo(Outcome.CONFLICT);
+    assertThat(item.cell(MODERATION).fields()).isEqualTo(Fields.of("taken_down"));
+  }
+
+  private void takeDown(LogEvent.Numbering numbering, long offset, long position) {
+    LogEvent.Kind kind = position == 0 ? LogEvent.Kind.INITIAL_ROW : LogEvent.Kind.UPDATE;
+    item.live(
+        new Change.Placed(
+            put(MODERATION, numbering == LogEvent.Numbering.COLUMN ? 1 : 10 * offset, "taken_down"),
+            new Change.Place(1, offset, 10_000 * offset, position),
+            new LogEvent(kind, numbering, 10 * offset, 0, false, 0)));
   }
 
   @Test

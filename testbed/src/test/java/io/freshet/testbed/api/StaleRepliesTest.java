@@ -261,8 +261,9 @@ class StaleRepliesTest {
 
         assertThat(run.exitCode()).as(run.err()).isZero();
         assertThat(run.err()).contains("Withdrew 0", "gap has ended");
-        assertThat(List.of("bad", "banned", "late"))
+        assertThat(List.of("bad", "late"))
             .allMatch(id -> node.get("/v1/items/" + id).status() == 404);
+        assertThat(node.get("/v1/items/banned").status()).as("the lost pardon").isEqualTo(200);
         // The gap's own letter goes a moment after it, and no replay takes that.
         eventually(() ->
             assertThat(node.get("/v1/sources/videos/dead-letters").body())
@@ -277,6 +278,15 @@ class StaleRepliesTest {
         eventually(() ->
             assertThat(List.of("again", "bad"))
                 .allMatch(id -> node.get("/v1/items/" + id).status() == 200));
+
+        // Without a gap the stream lacks no pardon, so this export is from a replica that lags.
+        fence = freshFence(node);
+        rows = export("bad,3,ok\nbanned,2,ok\nagain,1,ok\nlate,1,ok");
+        run =
+            node.command(
+                "import", rows, "--group=catalog", "--version-column=v", "--complete", fence);
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        assertThat(node.get("/v1/items/late").status()).isEqualTo(404);
       }
     }
   }

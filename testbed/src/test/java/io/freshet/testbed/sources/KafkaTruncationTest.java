@@ -4,6 +4,9 @@ import static io.freshet.sources.DeadLetter.Selection.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.DeadLetter;
 import java.util.List;
@@ -126,6 +129,25 @@ class KafkaTruncationTest extends KafkaFixture {
     settle();
 
     assertThat(shown("late")).containsOnly("withdrawn");
+  }
+
+  @Test
+  void rowThatAnImportHasCorrectedGoesWithItsOwnTable() {
+    start("group: catalog, format: debezium, tables: [eu, us]");
+    event("c", "eu", "a");
+    event("c", "us", "b");
+    settle();
+    for (String title : List.of("mended", "mended again")) {
+      long fence = rig.staging.fence().join().sequence(0);
+      rig.write(new Change.Correct(ItemId.of("a"), 0, Version.of(1), Fields.of(title), fence, null));
+      rig.write(new Change.Correct(ItemId.of("b"), 0, Version.of(2), Fields.of(title), fence, null));
+    }
+
+    truncate("eu");
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("withdrawn");
+    assertThat(rig.shown("b", "catalog")).contains("mended again");
+    assertThat(rig.letters("events")).isEmpty();
   }
 
   private void truncateAt(int position) {

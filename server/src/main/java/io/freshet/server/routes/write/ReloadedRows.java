@@ -103,7 +103,7 @@ final class ReloadedRows implements BulkTurns.Rows {
     return rows;
   }
 
-  /** A repeated takedown may leave no trace after the fence, so these lift none. */
+  /** Those that {@link #unordered} sends, unless their items are to stay hidden. */
   static List<Change> mayOverrule(
       List<ChangeBatch.Line> written, UnaryOperator<Change> meaning, UnorderedRows order) {
     return written.stream()
