@@ -535,7 +535,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [renamed-source-after-finish-changes-unit](renamed-source-after-finish-changes-unit.md) | If a source that 0.5.0 had read was renamed soon after `upgrade finish`, its times began to count microseconds, and every event became a dead letter. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
-| 2 | [renewal-issues-useless-certificate](renewal-issues-useless-certificate.md) | `freshet credentials` replaced a node's certificate with one that nobody trusts, if the authority had expired or `ca.key` was another authority's. |
+| 2 | [renewal-signs-with-foreign-key](renewal-signs-with-foreign-key.md) | `freshet credentials` replaced a node's certificate with one that nobody trusts, if the authority had expired or `ca.key` was another authority's. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
 | 2 | [renumbered-children-are-lost](renumbered-children-are-lost.md) | Renumbering children under a deferrable key lost all but the last. |
 | 2 | [reordered-inputs-are-swapped](reordered-inputs-are-swapped.md) | A new order of `from` swapped a service's inputs, and its wrong answers stayed. |

@@ -311,8 +311,9 @@ public final class Sources implements AutoCloseable {
                 boolean mayLackPardon =
                     inDoubt.contains(target.group())
                         && row.cell(target.group()).marks().lineage().isLogged();
-                if (!mayLackPardon && Sweep.keepsHidden(
-                    configuration, requireNonNull(configuration.group(target.group())), row)) {
+                if (!mayLackPardon
+                    && Sweep.keepsHidden(
+                        configuration, requireNonNull(configuration.group(target.group())), row)) {
                   hidden.add(target.id());
                 }
               });

@@ -124,9 +124,10 @@ class CleaningTest {
   @Test
   void aReplicaThatWasDroppedCountsUntilItsFilesAreGone() {
     // Its worker has these to do first.
-    IntStream.range(0, 50).forEach(_ -> {
-      var _ = replicas.clean(0, ITEMS);
-    });
+    IntStream.range(0, 50)
+        .forEach(_ -> {
+          var _ = replicas.clean(0, ITEMS);
+        });
     view.listener.accept(mapWith(List.of()));
 
     assertThat(world.await(replicas.unclean(new Fence(new TreeMap<>(Map.of(0, 1L)))))).isEmpty();

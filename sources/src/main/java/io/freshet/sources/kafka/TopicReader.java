@@ -376,13 +376,15 @@ final class TopicReader {
   }
 
   /**
-   * A partition that is not read counts as 0. Oldest offsets only rise, so an equal sum still proves
-   * that nothing was dropped. A leader that has gone since makes this throw, for a new reader.
+   * A partition that is not read counts as 0. Oldest offsets only rise, so an equal sum still
+   * proves that nothing was dropped. A leader that has gone since makes this throw, for a new
+   * reader.
    */
   private long sumOfOldestOffsets(String topic) {
     return TopicReload.sum(
         consumer.beginningOffsets(
-            Sets.filter(progress.keySet(), each -> each.topic().equals(topic)), KafkaSource.BROKER_PATIENCE));
+            Sets.filter(progress.keySet(), each -> each.topic().equals(topic)),
+            KafkaSource.BROKER_PATIENCE));
   }
 
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)

@@ -210,7 +210,8 @@ final class TopicReload implements AutoCloseable {
         (id, cell, shard) -> {
           Change.Place value = cell.marks().rowAt();
           // A cell also changes with its item's delete, so an event's value goes by its place.
-          boolean isAnEvents = cell.marks().valueAt() != null && cell.owed() == null && !cell.marks().fetched();
+          boolean isAnEvents =
+              cell.marks().valueAt() != null && cell.owed() == null && !cell.marks().fetched();
           if (isAnEvents
               ? reload.hasMarked(cell, shard)
               : reload.judge(id, cell, shard) == Verdict.KEPT) {

@@ -81,7 +81,9 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
             && place.isAt(cell.marks().valueAt())
             && cell.writtenAt() < cell.changedAt()
         ? step.changed(
-            decision.outcome(), requireNonNull(decision.version()), row.with(cell.withPrecedence(0)))
+            decision.outcome(),
+            requireNonNull(decision.version()),
+            row.with(cell.withPrecedence(0)))
         : decision;
   }
 

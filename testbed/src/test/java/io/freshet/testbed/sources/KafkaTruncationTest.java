@@ -139,8 +139,10 @@ class KafkaTruncationTest extends KafkaFixture {
     settle();
     for (String title : List.of("mended", "mended again")) {
       long fence = rig.staging.fence().join().sequence(0);
-      rig.write(new Change.Correct(ItemId.of("a"), 0, Version.of(1), Fields.of(title), fence, null));
-      rig.write(new Change.Correct(ItemId.of("b"), 0, Version.of(2), Fields.of(title), fence, null));
+      rig.write(
+          new Change.Correct(ItemId.of("a"), 0, Version.of(1), Fields.of(title), fence, null));
+      rig.write(
+          new Change.Correct(ItemId.of("b"), 0, Version.of(2), Fields.of(title), fence, null));
     }
 
     truncate("eu");

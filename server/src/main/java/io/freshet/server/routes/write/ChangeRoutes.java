@@ -128,7 +128,9 @@ public final class ChangeRoutes {
             backend
                 .sources()
                 .hiddenAmong(
-                    configuration, ReloadedRows.mayOverrule(batch.lines(), meaning, order), order.withGaps()))
+                    configuration,
+                    ReloadedRows.mayOverrule(batch.lines(), meaning, order),
+                    order.withGaps()))
         .thenComposeAsync(
             hidden ->
                 bulkTurns.send(

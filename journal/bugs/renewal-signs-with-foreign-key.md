@@ -1,4 +1,4 @@
-# renewal-issues-useless-certificate
+# renewal-signs-with-foreign-key
 
 Status: fixed
 Rank: 2
@@ -7,7 +7,7 @@ Rank: 2
 
 ## Who found it, and how it showed
 
-A model noted it by reading. The test below then showed it.
+A model noted it by reading, and an independent tester, also a model, showed it with the real command.
 
 ## The cause
 
