@@ -52,3 +52,18 @@ Its assertions are the same. Nobody else has checked that change. The bug is now
 One run of `DebeziumTrial` hung while it closed a PostgreSQL that a move had closed minutes before. Its process id had gone to another program's thread, and `Process.onExit` waits for whatever has the id.
 `Process.descendants` goes by the id too, so `ServerProcess` could have killed a stranger's children, such as another test's servers. That was read in the JDK's source, and not seen.
 With 32,768 ids, a busy machine uses them all within minutes. `ServerProcess`, `PeerProcesses` and `HelmChartTest` now leave a process alone once it has ended. No test forces an id's reuse.
+
+## A full run at a load average above 100
+
+Five of 4,220 tests failed while eight other jobs used the same cores.
+
+| Test | Cause | What was done |
+|---|---|---|
+| `KafkaDoubtsTest` | [A race in the product](bugs/question-ends-before-its-letter.md) | Fixed |
+| `ParentSourcesTest` | `JsonServer` answered from another thread while its client hung up, which trips an assertion in Vert.x | It answers on the connection's thread |
+| `SameRankingTest` | Some lines of its load were answered `unavailable` | `Caller.load` sends them again, up to five times, and asserts that all are stored |
+| `SourceAuditTest` | Four lookups got no answer in 2 s. That the stand-in's queue of 50 connections overflowed is a guess | The queue holds 1,024 |
+| `NormalisedSchemaTest` | It reached its limit of 900 s, where an idle machine needs 280 s | Nothing |
+
+`AuditTest` once counted 6,022 of its 8,000 rows. A wait for the cut was the wrong cure, since an audit reads staging. A model that had not written that wait
+reproduced a short count: the test ignored its load's answer, which had `unavailable` lines. It uses `Caller.load` too.

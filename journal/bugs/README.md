@@ -839,6 +839,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [plain-delete-makes-cluster-unhealthy](plain-delete-makes-cluster-unhealthy.md) | In a quiet table of PostgreSQL whose key has several columns, a delete made the cluster unhealthy for some minutes. |
 | 3 | [postgres-test-marker-passed-batches](postgres-test-marker-passed-batches.md) | On a busy machine `PostgresWithdrawalTest.veryLargeReloadOfTakedownsLiftsNone` could count a transaction's changes while some of its batches were still on their way. |
 | 3 | [protobuf-decimal-of-python-client-refused](protobuf-decimal-of-python-client-refused.md) | A schema that imports Confluent's decimal as its Python client names it could not be read. |
+| 3 | [question-ends-before-its-letter](question-ends-before-its-letter.md) | A Kafka source's question could lose its gap for half a second, and for good if the source was removed just then. No release had this. |
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |

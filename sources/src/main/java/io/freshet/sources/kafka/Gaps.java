@@ -15,6 +15,8 @@ import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -46,6 +48,10 @@ final class Gaps {
   private final Context context;
   private final Activity activity;
   private final int group;
+
+  /** A question's gap comes before its letter, and must not look answered between the two. */
+  private final Lock reporting = new ReentrantLock();
+
   private long reports;
   private Activity.@Nullable State state = new Activity.State("starting", "");
 
@@ -108,12 +114,17 @@ final class Gaps {
   }
 
   private void report(Gap gap, String reason) throws InterruptedException {
-    if (!reason.contains(Letter.NOTICE)) {
-      openQuestion(Doubts.describe(gap.position(), reason));
+    reporting.lockInterruptibly();
+    try {
+      if (!reason.contains(Letter.NOTICE)) {
+        openQuestion(Doubts.describe(gap.position(), reason));
+      }
+      Sink sink = new Sink(context, Origin.live(activity.name()), activity);
+      sink.reject(gap, new Rejection(null, group, null, reason));
+      sink.flush();
+    } finally {
+      reporting.unlock();
     }
-    Sink sink = new Sink(context, Origin.live(activity.name()), activity);
-    sink.reject(gap, new Rejection(null, group, null, reason));
-    sink.flush();
     synchronized (this) {
       reports++;
       state = paused(gap.position(), reason);
@@ -138,10 +149,14 @@ final class Gaps {
                 .noneMatch(
                     gap -> gap.kind().isEndedBy(Proof.RELOAD) && gap.kind().namesItsSource())) {
           letters.remove(notices);
-        } else {
-          boolean isAsking = followQuestions(letters);
-          if (!isAsking || !first.isEmpty()) {
-            note(first, before);
+        } else if (reporting.tryLock()) {
+          try {
+            boolean isAsking = followQuestions(letters);
+            if (!isAsking || !first.isEmpty()) {
+              note(first, before);
+            }
+          } finally {
+            reporting.unlock();
           }
         }
       }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -7,6 +8,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -63,10 +65,7 @@ public final class JsonServer implements AutoCloseable {
     port =
         vertx
             .createHttpServer(options)
-            .requestHandler(request ->
-                request
-                    .body()
-                    .onSuccess(body -> Thread.startVirtualThread(() -> answer(request, body))))
+            .requestHandler(request -> request.body().onSuccess(body -> answer(request, body)))
             .listen(0, options.getHost())
             .await()
             .actualPort();
@@ -76,20 +75,34 @@ public final class JsonServer implements AutoCloseable {
     return origin + ":" + port;
   }
 
+  /** Writes on the connection's own thread, since Vert.x may fail a write that races a close. */
   private void answer(HttpServerRequest request, Buffer body) {
-    Reply reply;
+    Context connection = vertx.getOrCreateContext();
+    Thread.startVirtualThread(() -> {
+      Reply reply = replyTo(request, body);
+      Buffer content = Buffer.buffer(JsonMapper.shared().writeValueAsBytes(reply.body()));
+      try {
+        connection.runOnContext(_ -> {
+          request.response().headers().addAll(reply.headers());
+          request
+              .response()
+              .setStatusCode(reply.status())
+              .putHeader("Content-Type", "application/json")
+              .end(content);
+        });
+      } catch (RejectedExecutionException _) {
+        // The server was closed meanwhile, and the connection with it.
+      }
+    });
+  }
+
+  private Reply replyTo(HttpServerRequest request, Buffer body) {
     try {
       JsonNode json = JsonMapper.shared().readTree(body.getBytes());
-      reply = handler.apply(new Request(request.uri(), request::getHeader, json));
+      return handler.apply(new Request(request.uri(), request::getHeader, json));
     } catch (JacksonException e) {
-      reply = new Reply(400, Map.of("error", String.valueOf(e.getOriginalMessage())));
+      return new Reply(400, Map.of("error", String.valueOf(e.getOriginalMessage())));
     }
-    request.response().headers().addAll(reply.headers());
-    request
-        .response()
-        .setStatusCode(reply.status())
-        .putHeader("Content-Type", "application/json")
-        .end(Buffer.buffer(JsonMapper.shared().writeValueAsBytes(reply.body())));
   }
 
   @Override

@@ -28,13 +28,10 @@ class AuditTest {
     try (LocalCluster cluster =
         LocalCluster.builder(folder).nodes(3).yaml(Caller.YAML).jvmOptions("-Xmx512m").start()) {
       Caller node = new Caller(cluster.url(0));
-      node.write(
+      node.load(
           IntStream.range(0, ITEMS)
               .mapToObj(i -> put("v" + i, "catalog", 1, "{'title':'first'}"))
               .toArray(String[]::new));
-      // An audit reads at the cut, which follows the acknowledgement.
-      String fence = node.command("fence").out().strip();
-      assertThat(node.get("/v1/cut?wait_for=" + fence).status()).isEqualTo(200);
       AtomicBoolean stop = new AtomicBoolean();
       AtomicLong version = new AtomicLong(1);
       CompletableFuture<Void> writer =

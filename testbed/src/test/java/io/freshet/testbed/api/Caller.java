@@ -48,6 +48,7 @@ final class Caller {
           fields: {views: long}
       """;
 
+  private static final int LOAD_TRIES = 5;
   private static final JsonNode OPEN_API =
       new YAMLMapper().readTree(Api.class.getResourceAsStream("openapi.yaml"));
   private static final SchemaRegistry SCHEMAS =
@@ -126,6 +127,21 @@ final class Caller {
     Iterator<String> later = again.body().lines().iterator();
     IntStream.of(early).forEach(line -> answers.set(line, later.next()));
     return new Answer(again.status(), withBothTokens(first, again), String.join("\n", answers));
+  }
+
+  /**
+   * Stores a test's items, and returns a token that covers them. As a sender must, it sends them
+   * again while some are {@code unavailable}, so every line must bear repeating.
+   */
+  String load(String... lines) {
+    Answer answer = write(lines);
+    List<String> stored = List.of("applied");
+    for (int tries = 1; tries < LOAD_TRIES && answer.outcomes().contains("unavailable"); tries++) {
+      answer = write(lines);
+      stored = List.of("applied", "duplicate");
+    }
+    assertThat(answer.outcomes()).hasSameSizeAs(lines).isSubsetOf(stored);
+    return answer.token();
   }
 
   private static HttpHeaders withBothTokens(Answer first, Answer again) {

@@ -22,7 +22,7 @@ class SourceAuditTest {
   void aTakedownThatWasNeverSentIsFoundAndServed(@TempDir Path folder)
       throws IOException, InterruptedException {
     HttpServer source =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
     source.createContext(
         "/",
         exchange -> {

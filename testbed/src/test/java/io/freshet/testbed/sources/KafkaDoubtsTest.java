@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -17,6 +18,8 @@ import io.freshet.sources.support.SourceGaps;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,12 +48,7 @@ class KafkaDoubtsTest extends KafkaFixture {
   @Test
   void openQuestionOfRelease030NamesTheSourceAndHoldsUpARestore() throws InterruptedException {
     start(CATALOG);
-    String letter =
-        """
-        {"position":"sweep-catalog","group":"catalog","reason":"most are gone","event":"{}",
-         "whole":true,"atMillis":1}
-        """;
-    rig.sources.backups().restoreLetters("events", List.of(Json.MAPPER.readTree(letter)));
+    leaveQuestionOfRelease030();
     restart(yaml(CATALOG));
 
     rig.expectState("events", "paused", "most are gone");
@@ -63,6 +61,39 @@ class KafkaDoubtsTest extends KafkaFixture {
     restart(yaml(CATALOG));
     discard(rig.letters("events").getFirst());
     Rig.eventually(() -> assertThat(rig.gaps()).isEmpty());
+  }
+
+  @Test
+  void questionWhoseLetterIsOnItsWayIsNotTakenForAnswered() throws InterruptedException {
+    start(CATALOG);
+    leaveQuestionOfRelease030();
+    rig.stop();
+    CompletableFuture<Void> watchMayLook = new CompletableFuture<>();
+    AtomicInteger looks = new AtomicInteger();
+    rig.beforeListingLetters =
+        after ->
+            after.equals("missed:")
+                ? watchMayLook.thenRun(looks::incrementAndGet)
+                : completedFuture(null);
+    rig.lettersGoIn = new CompletableFuture<>();
+    rig.start();
+    Rig.eventually(() -> assertThat(rig.gaps()).hasSize(1));
+
+    // The watch looks at most twice in a turn, and rests once it believes that nothing is asked.
+    watchMayLook.complete(null);
+    Rig.eventually(() -> assertThat(looks.get() > 4 || rig.gaps().isEmpty()).isTrue());
+    assertThat(rig.gaps()).hasSize(1);
+    rig.lettersGoIn.complete(null);
+    rig.expectState("events", "paused", "most are gone");
+  }
+
+  private void leaveQuestionOfRelease030() throws InterruptedException {
+    String letter =
+        """
+        {"position":"sweep-catalog","group":"catalog","reason":"most are gone","event":"{}",
+         "whole":true,"atMillis":1}
+        """;
+    rig.sources.backups().restoreLetters("events", List.of(Json.MAPPER.readTree(letter)));
   }
 
   /** The topic is missing, so the source can prove nothing. */

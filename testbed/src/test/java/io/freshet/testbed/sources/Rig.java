@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,6 +56,9 @@ final class Rig implements AutoCloseable {
   volatile boolean roomForLetters = true;
   volatile int shardOfDebts;
   int level = Release.THIS.newestLevel();
+  volatile CompletableFuture<Void> lettersGoIn = completedFuture(null);
+  volatile Function<String, CompletableFuture<Void>> beforeListingLetters =
+      _ -> completedFuture(null);
   volatile Runnable afterEachFence = () -> {};
   volatile Consumer<Change> afterEachChange = _ -> {};
   Sources sources;
@@ -64,6 +68,20 @@ final class Rig implements AutoCloseable {
   private volatile Gate gate = new Gate(_ -> false, new CompletableFuture<>());
   private final LetterStore letterStore =
       new MemoryLetters() {
+        @Override
+        public synchronized CompletableFuture<List<Entry>> keep(
+            String source, List<Entry> letters) {
+          return lettersGoIn.thenCompose(_ -> super.keep(source, letters));
+        }
+
+        @Override
+        public synchronized CompletableFuture<List<Entry>> list(
+            String source, String after, int limit) {
+          return beforeListingLetters
+              .apply(after)
+              .thenCompose(_ -> super.list(source, after, limit));
+        }
+
         @Override
         public synchronized CompletableFuture<Size> size(String source) {
           return super.size(source)
