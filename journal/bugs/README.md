@@ -72,6 +72,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [dropped-bound-needs-no-yes](dropped-bound-needs-no-yes.md) | Dropping or moving a bound of `serve` needed no yes, though the manual says that it does. |
 | 1 | [early-row-builds-on-old-items-value](early-row-builds-on-old-items-value.md) | A row that came before its new item lost to the old item's value, or was merged into it. |
 | 1 | [early-row-lifts-ban-and-required](early-row-lifts-ban-and-required.md) | The next item's row lifted the old item's ban, or filled its `required` group. |
+| 1 | [edits-fill-all-disks-for-good](edits-fill-all-disks-for-good.md) | Edits that made no item larger filled all disks, and no write or takedown passed again. |
 | 1 | [emptied-sole-seed-founds-second-cluster](emptied-sole-seed-founds-second-cluster.md) | A sole seed that returned with an empty folder founded a second cluster beside its own, and acknowledged writes. |
 | 1 | [erase-leaves-deleted-children](erase-leaves-deleted-children.md) | `erase ID` confirmed while the item's deleted children were in other shards' files. |
 | 1 | [erase-misses-a-new-control-member](erase-misses-a-new-control-member.md) | Erased words stayed on a node that joined the control group during a round. |
@@ -562,6 +563,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [resent-children-count-for-next-item](resent-children-count-for-next-item.md) | A resent line of children that named no life was applied to the id's next item. |
 | 2 | [respelled-parent-loses-standing-ban](respelled-parent-loses-standing-ban.md) | If the parents' id column became a `citext`, links were spelled in lower case with no question asked, which lifted each ban that had outlasted its row. |
 | 2 | [restart-lets-copies-past-room](restart-lets-copies-past-room.md) | After a restart of a node that was short of heap, a fan-out that had waited for room ran on and spent the reserve, so every takedown that added a value was `throttled`. |
+| 2 | [restart-on-full-disks-stops-searches](restart-on-full-disks-stops-searches.md) | With under 128 MiB free on two of three disks, restarting those nodes stopped all searches until there was room. |
 | 2 | [restore-after-unclean-election-skips-takedowns](restore-after-unclean-election-skips-takedowns.md) | A restore skipped events if its partition had been cut and had grown again since the backup. |
 | 2 | [restore-drops-letters-of-removed-source](restore-drops-letters-of-removed-source.md) | A backup left out the dead letters of a source that had been removed, so after a restore nothing was left to replay or discard. |
 | 2 | [restore-forgets-id-spelling](restore-forgets-id-spelling.md) | After a restore, a PostgreSQL source took a new spelling of its `citext` ids unasked, so a taken-down item was served under its new id. |
@@ -781,6 +783,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [feed-refuses-own-cursor](feed-refuses-own-cursor.md) | The feed refused its own cursor when a scan stopped at a parent with a name of 510 to 512 bytes. |
 | 3 | [finished-import-turns-failed](finished-import-turns-failed.md) | A late report turned a finished import into a failed one. |
 | 3 | [frozen-test-node-is-gone](frozen-test-node-is-gone.md) | A node that a test had frozen died if the shell that had started the test ended meanwhile. |
+| 3 | [full-disk-stops-node-at-upgrade-finish](full-disk-stops-node-at-upgrade-finish.md) | A node with a full disk stopped itself when an upgrade was finished. |
 | 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
 | 3 | [gzip-padding-refused](gzip-padding-refused.md) | A gzip file with zeros at its end, which 0.3.0 read, stopped the import with exit 2. |
 | 3 | [hot-item-in-two-tables-falls-behind](hot-item-in-two-tables-falls-behind.md) | A burst of transactions that each changed one large item in two tables was served more than 5 s late. |

@@ -112,13 +112,13 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   @Override
-  public CompletableFuture<R> propose(ByteString entry) {
+  public CompletableFuture<R> propose(ByteString entry, Urgency urgency) {
     if (entry.size() > MAX_ENTRY_BYTES) {
       return failedFuture(
           new UnavailableException(
               "an entry of " + entry.size() + " bytes is over the limit of " + MAX_ENTRY_BYTES));
     }
-    return asLeader(replica -> replica.propose(entry));
+    return asLeader(replica -> replica.propose(entry, urgency));
   }
 
   @Override

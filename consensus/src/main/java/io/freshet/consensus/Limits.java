@@ -31,7 +31,7 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
         HeapShare.RAFT_PENDING.of(heapBytes));
   }
 
-  /** The free space under which followers take no entries. Leaders stop at twice as much. */
+  /** The free space under which followers take no entries. See {@link SharedLog#hasRoom}. */
   long reserveBytes() {
     return SEGMENTS / 2 * Math.min(segmentBytes, USUAL_SEGMENT_BYTES);
   }

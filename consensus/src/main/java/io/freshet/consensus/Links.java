@@ -1,6 +1,8 @@
 package io.freshet.consensus;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.freshet.consensus.wire.Envelope;
 import io.freshet.consensus.wire.GroupMessage;
@@ -51,7 +53,7 @@ final class Links {
   private final DiskCheck check;
   private final Map<NodeId, Outgoing> outgoing = new LinkedHashMap<>();
 
-  private final Set<NodeId> full = new HashSet<>();
+  private final SetMultimap<NodeId, Urgency> refused = HashMultimap.create();
   private final Set<NodeId> confirming = new HashSet<>();
 
   /** Who was heard while this disk waited. Some may have joined its groups in its absence. */
@@ -100,11 +102,7 @@ final class Links {
     if (!check.hasPassed()) {
       return;
     }
-    if (envelope.getDiskFull()) {
-      full.add(from);
-    } else {
-      full.remove(from);
-    }
+    noteRoom(from, envelope);
     for (GroupMessage message : envelope.getMessagesList()) {
       if (check.admits(message)) {
         receiver.deliver(from, message);
@@ -136,9 +134,22 @@ final class Links {
     return new TreeMap<>(Maps.transformValues(waits, Wait::awaited));
   }
 
-  /** Whether a node last said that its disk has no room for writes. */
-  boolean isFull(NodeId node) {
-    return node.equals(env.self()) ? log.isNearlyFull() : full.contains(node);
+  private void noteRoom(NodeId peer, Envelope envelope) {
+    refused.removeAll(peer);
+    if (envelope.getDiskFull()) {
+      refused.put(peer, Urgency.ORDINARY);
+      if (!envelope.getTakesUrgent()) {
+        refused.put(peer, Urgency.URGENT);
+      }
+      if (!envelope.getTakesVital()) {
+        refused.put(peer, Urgency.VITAL);
+      }
+    }
+  }
+
+  /** Whether a node last said that its disk has room for such entries. */
+  boolean hasRoom(NodeId node, Urgency urgency) {
+    return node.equals(env.self()) ? log.hasRoom(urgency) : !refused.containsEntry(node, urgency);
   }
 
   void send(NodeId to, GroupMessage message) {
@@ -205,6 +216,11 @@ final class Links {
           next.envelope.clearMessages();
         }
         next.envelope.setStamp(check.stamp()).setDiskFull(log.isNearlyFull());
+        if (log.isNearlyFull()) {
+          next.envelope
+              .setTakesUrgent(log.hasRoom(Urgency.URGENT))
+              .setTakesVital(log.hasRoom(Urgency.VITAL));
+        }
         if (next.envelope.getMessagesCount() > 0) {
           shown.add(to);
         }

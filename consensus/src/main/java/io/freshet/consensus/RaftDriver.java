@@ -38,7 +38,7 @@ final class RaftDriver {
     /** Applies a committed entry. Its result completes the proposal, if this node made it. */
     void apply(long index, ByteString entry);
 
-    /** See {@link StateMachine#isFull}. */
+    /** Whether the disk or the {@linkplain StateMachine#isFull machine} has no room for entries. */
     boolean isFull();
 
     /** Whether so many committed entries wait to be applied that it should not take over. */

@@ -295,7 +295,7 @@ final class RaftTransport implements Transport {
           silentTicks = 0;
           raft.leaderHeartbeatReceived();
         }
-        boolean busy = held > 0 || isFull();
+        boolean busy = held > 0 || host.isFull();
         sendAfter(
             0, sender, addressed(sender, in.getTerm()).setPong(busy ? 0 : in.getPing()).build());
       }
@@ -345,7 +345,7 @@ final class RaftTransport implements Transport {
   private boolean receiveAppend(Member sender, GroupMessage in) {
     RaftNodeImpl raft = node.get();
     Append append = in.getAppend();
-    if (append.getEntriesCount() > 0 && isFull()) {
+    if (append.getEntriesCount() > 0 && host.isFull()) {
       return false;
     }
     boolean current = in.getTerm() >= raft.state().term();
@@ -389,10 +389,6 @@ final class RaftTransport implements Transport {
         || append.getEntriesList().stream()
             .takeWhile(entry -> entry.getIndex() <= commit)
             .anyMatch(entry -> log.contradicts(entry.getIndex(), entry.getTerm()));
-  }
-
-  private boolean isFull() {
-    return services.log().isFull() || host.isFull();
   }
 
   /** After a reply that only confirms a read, the library would wait for the next heartbeat. */

@@ -32,7 +32,12 @@ public interface Replica<M extends StateMachine<R>, R> {
    * the order of the calls. Fails with {@link NotLeaderException} if the entry surely never will be
    * applied, and else with {@link io.freshet.runtime.UnavailableException}. It never hangs.
    */
-  CompletableFuture<R> propose(ByteString entry);
+  default CompletableFuture<R> propose(ByteString entry) {
+    return propose(entry, Urgency.ORDINARY);
+  }
+
+  /** The same for an entry that may use more of the disks' last room. */
+  CompletableFuture<R> propose(ByteString entry, Urgency urgency);
 
   /**
    * Completes once the machine reflects every entry committed before this call, so that a read of

@@ -144,7 +144,9 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
 
   @Override
   public boolean isFull() {
-    return machine.isFull() || committed.bytes() > services.limits().pendingBytes();
+    return (machine.isVital() ? services.log().isSpent() : services.log().isFull())
+        || machine.isFull()
+        || committed.bytes() > services.limits().pendingBytes();
   }
 
   @Override
@@ -157,8 +159,8 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     onChange.run();
   }
 
-  CompletableFuture<R> propose(ByteString entry) {
-    String refusal = refusal();
+  CompletableFuture<R> propose(ByteString entry, Urgency urgency) {
+    String refusal = refusal(machine.isVital() ? Urgency.VITAL : urgency);
     if (refusal != null) {
       return failedFuture(new UnavailableException(stored.name() + " takes no writes: " + refusal));
     }
@@ -176,13 +178,11 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     return result;
   }
 
-  private @Nullable String refusal() {
-    if (services.log().isNearlyFull()) {
+  private @Nullable String refusal(Urgency urgency) {
+    if (!services.log().hasRoom(urgency)) {
       return "the disk of " + services.env().self() + " is full";
     }
-    List<Member> voters = raft.voters();
-    long withRoom = voters.stream().filter(voter -> !services.links().isFull(voter.node())).count();
-    if (2 * withRoom <= voters.size()) {
+    if (!hasMajorityWithRoom(urgency)) {
       return "the disks of too many of its replicas are full";
     }
     if (services.log().isBacklogged()
@@ -191,6 +191,24 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
       return "too many await the disk";
     }
     return null;
+  }
+
+  private boolean hasMajorityWithRoom(Urgency urgency) {
+    List<Member> voters = raft.voters();
+    return 2
+            * voters.stream()
+                .filter(voter -> services.links().hasRoom(voter.node(), urgency))
+                .count()
+        > voters.size();
+  }
+
+  /** Whether a node has room for all entries, or could commit the last kind while this cannot. */
+  private boolean hasRoomToLead(NodeId node) {
+    Urgency last = machine.isVital() ? Urgency.VITAL : Urgency.URGENT;
+    return services.links().hasRoom(node, Urgency.ORDINARY)
+        || (!services.log().hasRoom(last)
+            && services.links().hasRoom(node, last)
+            && hasMajorityWithRoom(last));
   }
 
   CompletableFuture<Void> readBarrier() {
@@ -208,7 +226,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
   Optional<Member> successor(Predicate<NodeId> suits) {
     return raft.voters().stream()
         .filter(voter -> !voter.equals(raft.self()) && raft.isResponsive(voter))
-        .filter(voter -> suits.test(voter.node()) && !services.links().isFull(voter.node()))
+        .filter(voter -> suits.test(voter.node()) && hasRoomToLead(voter.node()))
         .filter(voter -> !raft.reportsBacklog(voter))
         .max(Comparator.comparingLong(raft::matchIndex));
   }

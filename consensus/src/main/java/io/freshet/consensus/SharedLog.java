@@ -404,12 +404,28 @@ final class SharedLog {
         });
   }
 
-  /** Whether leaders should take no writes. */
+  /** Whether leaders should take no ordinary writes. */
   boolean isNearlyFull() {
-    return failing || freeBytes < 2 * limits.reserveBytes();
+    return !hasRoom(Urgency.ORDINARY);
   }
 
-  /** Whether followers should take no entries. */
+  /** Whether leaders may propose such entries. They stop before followers would. */
+  boolean hasRoom(Urgency urgency) {
+    long least =
+        switch (urgency) {
+          case ORDINARY -> 2 * limits.reserveBytes();
+          case URGENT -> limits.reserveBytes() * 5 / 4;
+          case VITAL -> limits.reserveBytes() / 8;
+        };
+    return !failing && freeBytes >= least;
+  }
+
+  /** Whether followers should not even take vital entries. */
+  boolean isSpent() {
+    return failing || freeBytes < limits.reserveBytes() / 16;
+  }
+
+  /** Whether followers should take no entries but vital ones. */
   boolean isFull() {
     return failing || freeBytes < limits.reserveBytes();
   }

@@ -42,6 +42,11 @@ public interface StateMachine<R> {
     return false;
   }
 
+  /** Whether all its entries are {@link Urgency#VITAL}. They must be few and small. */
+  default boolean isVital() {
+    return false;
+  }
+
   /**
    * Counts changes that would each cost a read of the disk if a restart had to replay them. Its
    * replica syncs the store as the count rises, which bounds that replay.

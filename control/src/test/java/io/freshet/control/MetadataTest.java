@@ -82,6 +82,18 @@ class MetadataTest {
   }
 
   @Test
+  void disksThatAreTooFullForShardsStillTakeWrites() {
+    for (String fullest : cluster.running()) {
+      cluster
+          .running()
+          .forEach(
+              name -> world.node(name).disk().leaveFree(name.equals(fullest) ? 1 << 20 : 10 << 20));
+      world.runFor(Duration.ofSeconds(3));
+      world.await(cluster.control(fullest).metadata().put(fullest, text(1)));
+    }
+  }
+
+  @Test
   void aFullTableRefusesNewEntriesButNotUpdatesOrApiKeys() {
     Metadata metadata = cluster.any().metadata();
     ByteString large = ByteString.copyFrom(new byte[256 << 10]);

@@ -111,7 +111,8 @@ public interface ShardIndex extends AutoCloseable {
   /**
    * Lets the index do its upkeep while no generation comes.
    *
-   * @return whether a view opened now would answer faster than the last, at the same sequence
+   * @return whether a view opened now would answer faster than the last, at the same sequence, or
+   *     would let files go
    */
   default boolean tidy() {
     return false;

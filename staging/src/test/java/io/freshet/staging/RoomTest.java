@@ -115,6 +115,28 @@ class RoomTest {
   }
 
   @Test
+  void spentDisksStopEditsOnlyOnceTheRestAreNoMajority() {
+    RoomReport spent = PLENTY.toBuilder().setDiskRefuses(Claim.CLAIM_EDITS).build();
+    write(LIVE, specs("old", 1, 1L));
+    report(1, spent);
+    assertThat(write(LIVE, specs("old", 2, 2L), put("first", "catalog", 1))).containsOnly(APPLIED);
+    report(2, NO_DISK);
+    assertThat(write(LIVE, specs("old", 3, 3L), put("second", "catalog", 1)))
+        .containsExactly(APPLIED, THROTTLED);
+    report(2, spent);
+    assertThat(write(LIVE, specs("old", 4, 4L), takedown("doomed")))
+        .containsExactly(THROTTLED, APPLIED);
+  }
+
+  @Test
+  void aTakedownPassesWhereTheLogTakesNoOrdinaryEntry() {
+    List.of(0, 1, 2).forEach(node -> cluster.node(node).disk().leaveFree(50 << 20));
+    cluster.world.runFor(Duration.ofSeconds(1));
+    assertThat(write(LIVE, put("old", "catalog", 2))).doesNotContain(APPLIED);
+    assertThat(write(LIVE, takedown("doomed"))).containsExactly(APPLIED);
+  }
+
+  @Test
   void newValuesOfExistingItemsFillSlots() {
     report(1, PLENTY.toBuilder().setSlots(2 * SHARDS).build());
     assertThat(write(LIVE, specs("old", 1, 1L, 2L, null), specs("old", 2, 1L, 2L, 3L)))

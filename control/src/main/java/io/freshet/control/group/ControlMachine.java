@@ -52,6 +52,12 @@ public final class ControlMachine implements StateMachine<Reply> {
     store.scan(new byte[] {1}, null, this::load);
   }
 
+  /** A restarted keeper counts only once this group has taken a write. */
+  @Override
+  public boolean isVital() {
+    return true;
+  }
+
   private boolean load(byte[] key, byte[] value) {
     try {
       if (Arrays.equals(key, LAYOUT_KEY)) {

@@ -63,8 +63,17 @@ final class FolderClaim implements AutoCloseable {
   }
 
   void mark(int reached) throws IOException {
-    DurableFiles.replace(
-        folder.resolve(FORMAT_FILE), (BEFORE_LEVEL + reached + "\n").getBytes(UTF_8));
+    Path file = folder.resolve(FORMAT_FILE);
+    byte[] format = (BEFORE_LEVEL + reached + "\n").getBytes(UTF_8);
+    try {
+      DurableFiles.replace(file, format);
+    } catch (IOException noNewFile) {
+      if (!Files.exists(file)) {
+        throw noNewFile;
+      }
+      // A full disk still takes this. The text never gets shorter, and one sector cannot tear.
+      Files.write(file, format, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    }
     level = reached;
   }
 

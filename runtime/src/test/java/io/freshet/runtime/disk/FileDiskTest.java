@@ -229,6 +229,15 @@ class FileDiskTest {
   }
 
   @Test
+  void aFolderThatTakesNoNewFileIsStillMarked(@TempDir Path full) throws IOException {
+    try (FileDisk marked = FileDisk.open(full, new Release("newer", 3, 4), MEMORY)) {
+      Files.createDirectory(full.resolve(".FORMAT.new"));
+      marked.markLevel(4);
+    }
+    assertThat(full.resolve("FORMAT")).hasContent("freshet data 4");
+  }
+
+  @Test
   void scansKeepUnsignedOrderAndTheirBoundsAndSnapshotsTheirMoment() {
     KeyValueStore store = disk.openStore("rows");
     store.write(List.of(put(1, 1), put(2, 2), put(200, 3), put(201, 4)));

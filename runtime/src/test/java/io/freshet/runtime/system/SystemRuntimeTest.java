@@ -263,7 +263,8 @@ class SystemRuntimeTest {
     Environment a = startIn("one", 3, 4);
     Environment b = startIn("one", 3, 4);
     awaitEcho(a, b);
-    Files.createDirectory(folder.resolve("node1/.FORMAT.new"));
+    Files.delete(folder.resolve("node1/FORMAT"));
+    Files.createDirectory(folder.resolve("node1/FORMAT"));
     reach(a, 4);
     assertThatThrownBy(echo(a, b)::join).hasCauseInstanceOf(UnavailableException.class);
     assertThat(b.level().current()).isEqualTo(3);

@@ -98,6 +98,10 @@ final class ColumnarIndex implements ShardIndex {
   private long configurationVersion;
   private @Nullable Checkpoint checkpoint;
   private long durableSnapshot = -1;
+
+  /** That of the newest view. Files given up since then stay until another takes its place. */
+  private long viewSnapshot = Long.MAX_VALUE;
+
   private long checkpointedAt;
   private long changesSinceCheckpoint;
   private long undoBytesAtCheckpoint;
@@ -236,7 +240,7 @@ final class ColumnarIndex implements ShardIndex {
   public boolean tidy() {
     long before = fields.rewrites();
     change(this::upkeepAtRest);
-    return fields.rewrites() != before;
+    return fields.rewrites() != before || retired.waitingAfter(viewSnapshot) > 0;
   }
 
   /** Runs one step of the writer. */
@@ -318,6 +322,9 @@ final class ColumnarIndex implements ShardIndex {
       return false;
     }
     long freed = retired.waitingAfter(durableSnapshot);
+    if (freed > 0 && node.disk.isShort()) {
+      return true;
+    }
     if (columnFiles.savesOnlyChanges()
         && (changesSinceCheckpoint > CHANGES_THAT_ARE_DUE || freed > 0)) {
       return true;
@@ -420,6 +427,7 @@ final class ColumnarIndex implements ShardIndex {
     throwIfFailed();
     verify(progress.isExact(), "a view needs exact progress, not %s", progress);
     Snapshot snapshot = columns.snapshot();
+    viewSnapshot = snapshot.number();
     return new ColumnarView(
         progress.newest(),
         snapshot,

@@ -349,13 +349,13 @@ final class SearchReplica {
       ShardIndex open = index != null ? index : openIndex(configuration);
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
-      boolean gotFaster = !publication.hasGeneration() && open.tidy();
+      boolean wantsNewView = !publication.hasGeneration() && open.tidy();
       Progress progress = open.progress();
       if (progress.isExact()
           && !forked
           && isWorthAView(progress.oldest(), arrival)
           && progress.oldest() >= publication.getCut()
-          && (gotFaster || !views.holds(progress.oldest()))) {
+          && (wantsNewView || !views.holds(progress.oldest()))) {
         views.add(open.openView());
       }
       if (isReplacement && publication.getCut() > 0 && !views.current().isEmpty()) {

@@ -4,6 +4,7 @@ import static io.freshet.search.index.ShardIndexTest.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.DiskRoom;
 import java.io.IOException;
@@ -52,6 +53,56 @@ class ShortDiskTest {
       assertThat(catchThrowable(() -> idle(index))).hasMessageContaining(".terms");
       assertThat(plainFiles()).isSubsetOf(before);
     }
+  }
+
+  @Test
+  void anIdleIndexFreesWhatItHasCleaned() throws IOException {
+    try (ShardIndex index = node.open(folder)) {
+      IndexView view = editWithoutRoom(index);
+      long before = recordBytes();
+
+      node.freeDiskBytes = DiskRoom.KEPT_FREE_BYTES - 1;
+      for (int second = 0; second < 2000; second++) {
+        node.step();
+        if (index.tidy()) {
+          view.release();
+          view = index.openView();
+        }
+      }
+      view.release();
+      assertThat(recordBytes()).isLessThan(before * 9 / 10);
+    }
+  }
+
+  @Test
+  void cleaningWaitsForRoom() throws IOException {
+    try (ShardIndex index = node.open(folder)) {
+      IndexView view = editWithoutRoom(index);
+      node.freeDiskBytes = DiskRoom.KEPT_FREE_BYTES / 2;
+      index.save();
+      long before = recordBytes();
+      idle(index);
+      index.save();
+      assertThat(recordBytes()).isLessThanOrEqualTo(before);
+      view.release();
+    }
+  }
+
+  /** Leaves garbage in the logs, and gives the view that a replica would hold. */
+  private IndexView editWithoutRoom(ShardIndex index) {
+    node.freeDiskBytes = 0;
+    fill(index);
+    return advance(index, shard.change(3000)).view();
+  }
+
+  private long recordBytes() throws IOException {
+    long bytes = 0;
+    for (String log : List.of("records", "amendments", "values")) {
+      try (Stream<Path> files = Files.list(folder.resolve(log))) {
+        bytes += files.mapToLong(file -> file.toFile().length()).sum();
+      }
+    }
+    return bytes;
   }
 
   private void fill(ShardIndex index) {

@@ -142,6 +142,7 @@ public final class ResourceWatch implements AutoCloseable {
 
   private void run() {
     long dataBytes = 0;
+    Claim diskRefuses = Claim.CLAIM_UNSPECIFIED;
     try {
       for (long samples = 0; ; samples++) {
         // Asked first, so that an index that has loaded is in the count.
@@ -166,9 +167,14 @@ public final class ResourceWatch implements AutoCloseable {
                 disk.next(
                     Level.ofDisk(free, dataBytes),
                     Level.ofDisk((long) (free / MARGIN), dataBytes)));
+        // A leader of 0.5.0 would stop its shard's edits for this one disk.
+        diskRefuses =
+            environment.level().isSince06() && stopsEdits(free, diskRefuses)
+                ? Claim.CLAIM_EDITS
+                : disk.refused(Claim.CLAIM_ITEMS);
         room.report(
             now.report(memory)
-                .setDiskRefuses(disk.refused(Claim.CLAIM_ITEMS))
+                .setDiskRefuses(diskRefuses)
                 .setItemBytes(
                     Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
                 .setIsOpening(unfinished.isOpening())
@@ -179,6 +185,11 @@ public final class ResourceWatch implements AutoCloseable {
     } catch (InterruptedException closed) {
       LOG.debug("The node has stopped");
     }
+  }
+
+  /** An edit takes disk until what it replaced is cleaned away, which needs room too. */
+  static boolean stopsEdits(long freeBytes, Claim refusedSoFar) {
+    return freeBytes < DISK_RESERVE_BYTES * (refusedSoFar == Claim.CLAIM_EDITS ? MARGIN : 1);
   }
 
   private Usage usage(long dataBytes, ItemAccount items) {

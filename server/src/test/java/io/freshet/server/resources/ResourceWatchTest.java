@@ -3,6 +3,7 @@ package io.freshet.server.resources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.server.resources.ResourceWatch.Level;
+import io.freshet.staging.wire.Claim;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,13 @@ class ResourceWatchTest {
     assertThat(Level.ofDisk(GIB, 0)).isEqualTo(Level.ENOUGH);
     assertThat(Level.ofDisk(GIB, 5 * GIB)).isEqualTo(Level.SHORT);
     assertThat(Level.ofDisk(GIB, 10 * GIB)).isEqualTo(Level.OUT);
+  }
+
+  @Test
+  void editsStopWellAboveTheLogAndResumeByAMargin() {
+    assertThat(ResourceWatch.stopsEdits(250 << 20, Claim.CLAIM_ITEMS)).isTrue();
+    assertThat(ResourceWatch.stopsEdits(260 << 20, Claim.CLAIM_ITEMS)).isFalse();
+    assertThat(ResourceWatch.stopsEdits(260 << 20, Claim.CLAIM_EDITS)).isTrue();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.NotLeaderException;
 import io.freshet.consensus.Replica;
+import io.freshet.consensus.Urgency;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.wire.Split;
@@ -373,6 +374,7 @@ public final class ShardLeader {
       long taken = writes.stream().mapToLong(Admission.Write::bytes).sum();
       shard.carried().addTo(entry, Admission.MOST_BYTES - configuration.size() - taken);
     }
+    boolean isUrgent = writes.stream().anyMatch(write -> write.request().getUrgent() > 0);
     proposing = true;
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);
@@ -380,7 +382,9 @@ public final class ShardLeader {
     Futures.guard(
         env.loop(),
         replica
-            .propose(ShardFormat.encode(entry, env.level()))
+            .propose(
+                ShardFormat.encode(entry, env.level()),
+                isUrgent ? Urgency.URGENT : Urgency.ORDINARY)
             .handle((decisions, failure) -> {
               proposing = false;
               if (failure != null) {

@@ -41,12 +41,16 @@ final class Account {
   }
 
   private void closeByDisks(List<Grant> grants, int tooMany) {
-    int full = 0;
     for (Grant grant : grants) {
       Claim refused = grant.report.getDiskRefuses();
-      boolean isBearable = refused == Claim.CLAIM_ITEMS && ++full < tooMany;
+      boolean isBearable =
+          refused.compareTo(Claim.CLAIM_BULK_ROWS) > 0 && refusing(refused, grants) < tooMany;
       close(isBearable ? Claim.CLAIM_BULK_ROWS : refused, grant, "disk");
     }
+  }
+
+  private static long refusing(Claim claim, List<Grant> grants) {
+    return grants.stream().filter(g -> g.report.getDiskRefuses().compareTo(claim) >= 0).count();
   }
 
   private void close(Claim claim, Grant grant, String resource) {

@@ -103,11 +103,12 @@ final class LogCleaner {
     if (file == null) {
       file = log.sparsestFile(policy.tight, each -> each.liveBytes - each.outdatedBytes);
     }
-    if (file != null) {
-      emptying = file;
-      emptiedUpTo = 0;
-      loading = file.liveBytes == 0 ? null : Job.start(background, file::load);
+    if (file == null || (file.liveBytes > 0 && !log.hasRoomToClean())) {
+      return null;
     }
+    emptying = file;
+    emptiedUpTo = 0;
+    loading = file.liveBytes == 0 ? null : Job.start(background, file::load);
     return file;
   }
 

@@ -288,6 +288,10 @@ final class RecordLog implements Closeable {
     return sparsest;
   }
 
+  boolean hasRoomToClean() {
+    return space.disk().allowsCleaning(!space.retired().isEmpty());
+  }
+
   void retire(LogFile file) {
     files.remove(file);
     space

@@ -61,6 +61,19 @@ public final class DiskRoom {
         : free - KEPT_FREE_BYTES - reservedBytes;
   }
 
+  /** Whether files that were given up should be freed as soon as they can be. */
+  public boolean isShort() {
+    return spareBytes() < KEPT_FREE_BYTES;
+  }
+
+  /**
+   * Whether a log may copy what is live in one more file. That frees more than it takes, but only
+   * later. So it may use a little of what merges must leave, once its earlier files are freed.
+   */
+  public boolean allowsCleaning(boolean hasFilesToFree) {
+    return spareBytes() >= (hasFilesToFree ? 0 : -KEPT_FREE_BYTES / 4);
+  }
+
   /** Starts a merge that writes at most so much; null if there is no room for it. */
   public <T> @Nullable Job<T> tryToStart(Executor lane, long bytes, IOSupplier<T> merge) {
     return reserve(bytes, freeBytes.getAsLong())

@@ -74,6 +74,10 @@ public final class Retired implements Closeable {
     return waiting.stream().filter(entry -> entry.firstSnapshotWithout() > snapshot).count();
   }
 
+  public boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
   /** Removes what only snapshots below this number knew. */
   public void removeBefore(long snapshot) throws IOException {
     while (!waiting.isEmpty() && waiting.getFirst().firstSnapshotWithout() <= snapshot) {
