@@ -7,6 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
+| 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
 | 3 | [second-change-unmarks-old-weights](second-change-unmarks-old-weights.md) | A second change of configuration unmarks a thawed node's old weights. | [Case](../../testbed/open-bugs/core/second-change-unmarks-old-weights/show.py) |
 
@@ -215,6 +216,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 1 | [writers-given-up-patch-lifts-later-takedown](writers-given-up-patch-lifts-later-takedown.md) | A patch that a Java writer had given up landed after that writer's later takedown, and lifted it. |
 | 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together ended an unread embargo. |
+| 2 | [404-ends-late-expiry-of-deleted-item](404-ends-late-expiry-of-deleted-item.md) | A lookup's 404 ended an expiry that had come after its item's delete, so the id's next item was served. |
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turned a whole backlog of updates into dead letters that no replay mended. |
 | 2 | [add-across-type-change-is-dropped](add-across-type-change-is-dropped.md) | An `add` that was on its way during a change from `double` to `long` was answered `applied` and added nothing. |
 | 2 | [added-field-stays-empty-behind-placeholder](added-field-stays-empty-behind-placeholder.md) | A field that was added for a large column stayed empty through later updates of its row. |
@@ -233,6 +235,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [atomic-hot-item-stays-pending](atomic-hot-item-stays-pending.md) | An item that atomic writes announced faster than its lookup answered was pending all the time. |
 | 2 | [atomic-line-before-delete-lands-on-next-item](atomic-line-before-delete-lands-on-next-item.md) | An atomic write's lines before its delete landed on the next item, if that delete had already come by itself. No release had this. |
 | 2 | [atomic-lines-pass-a-newer-life](atomic-lines-pass-a-newer-life.md) | An atomic write that began two lives of a deleted id gave the first one's approval to the second. |
+| 2 | [atomic-payment-lands-on-next-item](atomic-payment-lands-on-next-item.md) | An atomic write that announced a value and then used its id again gave the old item's value to the new one. No release had this. |
 | 2 | [atomic-write-parts-at-a-tombstone](atomic-write-parts-at-a-tombstone.md) | On a deleted id, a wrong `expect` was answered `deleted` and guarded nothing. A line that stood before its item's creation was lost, and its resend made the whole write `invalid`. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [audit-of-lagging-replica-hides-new-life](audit-of-lagging-replica-hides-new-life.md) | The audit took an earlier life's row for a missed change, and hid a sound item. |
@@ -416,6 +419,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-records-exhaust-heap](large-records-exhaust-heap.md) | A burst of explanations or gets of a large item could kill a node with many cores and a small heap, or time out as a whole. |
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
+| 2 | [late-child-of-deleted-item-stalls-cluster](late-child-of-deleted-item-stalls-cluster.md) | One late child of a deleted item with a long list held every replica's loop. No release had this. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
 | 2 | [late-copy-undoes-correction](late-copy-undoes-correction.md) | A late copy of a put with a mistyped version undid its correction and every write since, takedowns too, and froze the group again. |
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
@@ -424,6 +428,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-key-schema-loses-delete](late-key-schema-loses-delete.md) | A tombstone was set aside if the registry was two seconds late with its key's schema. |
 | 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete had overtaken dropped the ban, though it still named a banned parent. |
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtook its move from a harmless parent to a banned one, the id's next item was served. |
+| 2 | [late-move-gives-next-item-old-parent](late-move-gives-next-item-old-parent.md) | After a late move away from a banned parent, the id's next item was served with the old item's child and parent. No release had this. |
 | 2 | [late-older-export-revives-swept-item](late-older-export-revives-swept-item.md) | A retried older export brought back what a newer complete import had withdrawn. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [later-lifes-empty-link-keeps-old-parent](later-lifes-empty-link-keeps-old-parent.md) | If two lives' rows of a group came before the owner's, and the later one had no link, the item kept the earlier one's parent. |

@@ -445,6 +445,40 @@ class KeptToHideTest {
   }
 
   @Test
+  void notFoundEndsNoLateTimeOfAGroupThatHadNoValue() {
+    for (boolean comesFirst : new boolean[] {true, false}) {
+      JudgedItem item =
+          new JudgedItem(TIMED.replace("rights: {f", "rights: {lookup: {url: x}, f") + SERVE);
+      item.put("catalog", "rye");
+      Version gone = Version.of(2);
+      List<Change> notFound =
+          List.of(
+              new Change.Announce(ID, item.id("rights"), gone),
+              new Change.Withdraw(ID, item.id("rights"), gone, gone));
+      notFound.stream().filter(_ -> comesFirst).forEach(item::write);
+      delete(item);
+      item.write(rights(item, 1, FUTURE));
+      create(item);
+      notFound.stream().filter(_ -> !comesFirst).forEach(item::write);
+
+      assertThat(item.isVisible()).as("first: %s", comesFirst).isFalse();
+    }
+  }
+
+  @Test
+  void lateChildrenAreMergedIntoTheKeptOnesByKey() {
+    JudgedItem item = deletedUnderABan();
+    List<Child> children = new ArrayList<>();
+    for (String key : List.of("3", "2", "0")) {
+      children.add(Child.live(key, item.nextVersion(), Fields.of(null, "of " + key)));
+    }
+    item.write(Change.Children.some(ID, item.id("credits"), children));
+
+    assertThat(item.stated("credits").fields().get(1))
+        .isEqualTo(List.of("of 0", "it", "of 2", "of 3"));
+  }
+
+  @Test
   void lateMoveOfAKeptLinkIsFollowed() {
     JudgedItem item = timed(PAST, PAST);
     delete(item);
@@ -501,6 +535,12 @@ class KeptToHideTest {
     "rights, a20 x30 c31 n21 p22, true",
     "rights, a21 x30 c31 n21, true",
     "rights, a20 n21 x30 c31 p22, true",
+    "rights, x30 e20 c31 a21 n21, false",
+    "rights, a21 n21 x30 e20 c31, false",
+    "rights, a21 n21 x30 c31 e20, false",
+    "rights, a21 n21 x30 c31 x32 e20 c33, false",
+    "rights, e19 a21 n21 x30 p20 c31, true",
+    "rights, e19 a21 n21 x30 p20 c31 e19, true",
     "rights, a21 n21 a20, false",
     "rights, p20 a21 n21 a20 a21, true",
     "rights, a20 n21 p20, true",

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param replaced the writes that corrections to lower versions replaced, newest first, each until
  *     the source reaches its version
  * @param seenAt the sequence at which a reload last found the row and left the value; else 0
- * @param remnantOf if the value is only what could hide of a deleted item's, its source's version
+ * @param remnantOf if the value is only what could hide of a deleted item's, its source's version;
+ *     in a floor, that of the last value, if a 404 has passed it
  * @param floorOfLeftDebt if the debt is a deleted item's, the floor that the next item must pass
  * @param passedOver in a group that can hide, the highest announced version below the owed one
  *     whose value has not come

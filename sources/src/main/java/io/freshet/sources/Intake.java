@@ -252,14 +252,21 @@ final class Intake implements Context.Writer {
     return stage(configuration, origin, sent)
         .thenCompose(results -> {
           List<Change> payments = new ArrayList<>();
-          for (int i = 0; i < sent.size(); i++) {
+          // A value that names no life would land on the item that a later line has begun.
+          Set<ItemId> mayHaveEnded = new HashSet<>();
+          for (int i = sent.size() - 1; i >= 0; i--) {
+            Change line = sent.get(i);
             if (results.get(i).outcome() == Outcome.APPLIED
-                && sent.get(i).unplaced() instanceof Change.Announce
-                && found.get(i).unplaced() instanceof Change.Valued value) {
+                && line.unplaced() instanceof Change.Announce
+                && found.get(i).unplaced() instanceof Change.Valued value
+                && (found.get(i).life() != null || !mayHaveEnded.contains(line.id()))) {
               payments.add(value.in(found.get(i).life()));
             }
+            if (line.deletes() || Overtaking.lifeNamedBy(line, configuration.owner()) != null) {
+              mayHaveEnded.add(line.id());
+            }
           }
-          return stage(configuration, Origin.fetchedLive(origin.source()), payments)
+          return stage(configuration, Origin.fetchedLive(origin.source()), payments.reversed())
               .handle((_, _) -> results);
         });
   }

@@ -290,6 +290,11 @@ record Absences(Step step, Cell cell) {
     return cell.marks().gone() || wasNotFound() ? cell.marks().streamed() : cell.sourceVersion();
   }
 
+  /** The version of its source's last value, if a later 404 has only passed it; else null. */
+  @Nullable Version lastValueBeforeNotFound() {
+    return wasNotFound() ? lastValue() : null;
+  }
+
   /** Such a withdrawal notes the version of the last value, unless an earlier release made it. */
   private boolean wasNotFound() {
     return cell.isWithdrawn()

@@ -215,7 +215,8 @@ record LeftDebts(Step step) {
   private boolean isUnchanged(Cell seen, Cell after) {
     return after.equals(seen)
         || (Fields.EMPTY.equals(seen.fields())
-            && after.equals(Remnants.floorOf(seen).at(step.sequence())));
+            && Remnants.withLastValue(after, null)
+                .equals(Remnants.floorOf(seen).at(step.sequence())));
   }
 
   private static Cell withoutDebt(Cell cell) {

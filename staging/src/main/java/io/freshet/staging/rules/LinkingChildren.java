@@ -14,7 +14,9 @@ import io.freshet.model.json.VersionJson;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The {@link Remnants} of a list of children: those that have a link. The first names the parent,
@@ -68,11 +70,9 @@ record LinkingChildren(GroupSpec group) {
 
   /** The kept children, after a later line of their own item. */
   Fields after(Fields kept, Change.Children line) {
-    Fields list = line.extent() == Extent.ALL ? Fields.EMPTY : kept;
-    for (Child child : line.children()) {
-      list = child.isPartial() ? list : with(list, child);
-    }
-    return list;
+    return with(
+        line.extent() == Extent.ALL ? Fields.EMPTY : kept,
+        line.children().stream().filter(child -> !child.isPartial()).toList());
   }
 
   /** The next item's list, with each kept child whose key and whose links it says nothing of. */
@@ -90,7 +90,9 @@ record LinkingChildren(GroupSpec group) {
     for (Child old : unstated) {
       Fields links = FieldEdits.only(old.fields(), open);
       list =
-          links.equals(Fields.EMPTY) ? list : with(list, Child.live(old.key(), inherited, links));
+          links.equals(Fields.EMPTY)
+              ? list
+              : with(list, List.of(Child.live(old.key(), inherited, links)));
     }
     return list;
   }
@@ -117,19 +119,22 @@ record LinkingChildren(GroupSpec group) {
     return hasChanged ? out.build(old.header()) : list;
   }
 
-  private Fields with(Fields list, Child child) {
-    byte[] key = child.key().getBytes(UTF_8);
+  private Fields with(Fields list, List<Child> children) {
     ChildList.Cursor old = new ChildList.Cursor(ChildList.inOrder(group, list));
     ChildList.Builder out = new ChildList.Builder(group, old);
+    Map<byte[], Child> byKey = new TreeMap<>(old.header().order());
+    children.forEach(child -> byKey.put(child.key().getBytes(UTF_8), child));
     boolean hasMore = old.next();
-    for (; hasMore && old.compareKey(key) < 0; hasMore = old.next()) {
-      out.copy();
-    }
-    out.add(child);
-    for (; hasMore; hasMore = old.next()) {
-      if (old.compareKey(key) != 0) {
-        out.copy();
+    for (Map.Entry<byte[], Child> next : byKey.entrySet()) {
+      for (; hasMore && old.compareKey(next.getKey()) <= 0; hasMore = old.next()) {
+        if (old.compareKey(next.getKey()) < 0) {
+          out.copy();
+        }
       }
+      out.add(next.getValue());
+    }
+    for (; hasMore; hasMore = old.next()) {
+      out.copy();
     }
     return out.build(old.header());
   }

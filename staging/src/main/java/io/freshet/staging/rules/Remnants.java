@@ -42,7 +42,7 @@ record Remnants(Step step, boolean paysLeftDebt) {
     List<Cell> unseen = unseenBy(change);
     Row seen = step.row();
     for (Cell remnant : unseen) {
-      seen = seen.with(floorOf(remnant));
+      seen = seen.with(remnant.isRemnant() ? floorOf(remnant) : withLastValue(remnant, null));
     }
     Decision decision = rules.apply(step.on(seen));
     if (decision.outcome().isFailure()) {
@@ -70,7 +70,8 @@ record Remnants(Step step, boolean paysLeftDebt) {
     List<Cell> unseen = new ArrayList<>(0);
     for (Cell cell :
         isOwners ? step.row().markedCells() : List.of(step.row().cell(change.group()))) {
-      if (cell.isRemnant() && (isOwners || !buildsOnIt(change.stated()))) {
+      if (cell.marks().remnantOf() != null
+          && (isOwners || !cell.isRemnant() || !buildsOnIt(change.stated()))) {
         unseen.add(cell);
       }
     }
@@ -105,19 +106,19 @@ record Remnants(Step step, boolean paysLeftDebt) {
           : row;
     }
     Cell floor = after.isRemnant() ? floorOf(after) : after;
-    Version version = before.isRemnant() ? before.marks().remnantOf() : before.sourceVersion();
+    Version lastValue = lastValueOf(before);
+    Version version = lastValue != null ? lastValue : before.sourceVersion();
     Fields kept;
-    Row noted = row;
     if (change != null
-        && (row.isDeleted() || before.isRemnant() || isOfEarlierItem(change))
+        && (row.isDeleted() || before.marks().remnantOf() != null || isOfEarlierItem(change))
         && isLastWord(change, before)) {
       Change.Versioned word = (Change.Versioned) change.stated();
       version = word.version();
       Fields value = step.asSent(id, valueAfter(word, before));
       kept = only(group, value, Hiding.boundsAndLinks(step.on(Row.EMPTY), group));
-      Cell noting = noting(floor, change, word);
-      noted = noting.equals(floor) ? row : row.with(noting.at(step.sequence()));
-      floor = noting;
+      floor = noting(floor, change, word);
+      lastValue =
+          change.life() == null || Objects.equals(change.life(), before.life()) ? lastValue : null;
     } else if (version == null || after.isRemnant()) {
       return row;
     } else {
@@ -129,12 +130,21 @@ record Remnants(Step step, boolean paysLeftDebt) {
     Cell remnant =
         remnant(
             group, floor, Version.max(before.highestShown(), floor.highestShown()), version, kept);
+    if (floor.owed() != null && floor.statedVersion() == null) {
+      // Else the version at which it is served would count as its source's, and pass the debt.
+      remnant =
+          remnant.withMarks(remnant.marks().withVersions(Version.of(0), remnant.marks().shown()));
+    }
     // A debt must be above its cell's value. One that is not hides the item by itself.
     if (kept.equals(Fields.EMPTY)
         || (floor.owed() != null && !floor.owed().isAfter(remnant.sourceVersion()))) {
-      return before.isRemnant()
-          ? new Inheritance(step).withoutDependents(floor, row.with(floor.at(step.sequence())))
-          : noted;
+      Version reached = floor.statedVersion();
+      floor =
+          withLastValue(
+              floor,
+              lastValue != null && reached != null && reached.isAfter(version) ? version : null);
+      Row left = floor.equals(after) ? row : row.with(floor.at(step.sequence()));
+      return before.isRemnant() ? new Inheritance(step).withoutDependents(floor, left) : left;
     }
     // Only a live read of its parent drops a harmless link.
     return new Remnants(step.asBulkWork(false), paysLeftDebt)
@@ -183,6 +193,18 @@ record Remnants(Step step, boolean paysLeftDebt) {
             Outcome.APPLIED,
             requireNonNull(left.version()),
             following(step.row().with(left), cell, left));
+  }
+
+  /** The version that a late value must pass, where that may lie below the cell's own. */
+  private @Nullable Version lastValueOf(Cell cell) {
+    return cell.marks().remnantOf() != null || step.configuration().group(cell.group()) == null
+        ? cell.marks().remnantOf()
+        : new Absences(step, cell).lastValueBeforeNotFound();
+  }
+
+  /** A floor that a 404 has raised remembers the last value's version, though nothing is kept. */
+  static Cell withLastValue(Cell floor, @Nullable Version version) {
+    return floor.withMarks(floor.marks().withRemnantOf(version));
   }
 
   private boolean isOfEarlierItem(Change change) {
@@ -286,7 +308,7 @@ record Remnants(Step step, boolean paysLeftDebt) {
     boolean countsAnew = paysLeftDebt || (change.life() != null && QuotedLives.hasGoneBack(cell));
     Version last =
         Version.max(
-            cell.isRemnant() ? cell.marks().remnantOf() : cell.statedVersion(),
+            cell.marks().remnantOf() != null ? cell.marks().remnantOf() : cell.statedVersion(),
             countsAnew ? null : cell.marks().lineage().refused());
     // A row's delete may name the version of its last value, and so may a dead letter.
     return word.version().isAfter(last)

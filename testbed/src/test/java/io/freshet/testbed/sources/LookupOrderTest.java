@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
+import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.sources.resolve.HotItems;
@@ -80,6 +81,25 @@ class LookupOrderTest {
     });
   }
 
+  @Test
+  void atomicAnnouncementIsNotPaidToTheNextItem() {
+    start("url: 'SERVICE/replica/{id}'");
+    versionAt = _ -> 3;
+    Origin atomic = Origin.live("test").with(Atomicity.ALL_OR_NONE);
+    // The first lookups may be too slow to come with their announcements.
+    for (String name : ids("item", 20)) {
+      ItemId id = ItemId.of(name);
+      List<Change> lines =
+          List.of(
+              new Change.Announce(id, rig.group("review"), Version.of(2)),
+              new Change.Delete(id, rig.group("catalog"), Version.of(2)),
+              new Change.Create(id, rig.group("catalog"), Version.of(3), Fields.of("new")));
+      rig.sources.write(rig.node.configuration(), atomic, lines).join();
+
+      assertThat(rig.shown(name, "review")).isEqualTo("absent");
+    }
+  }
+
   private static ToLongFunction<String> slowly(ToLongFunction<String> version) {
     return uri -> {
       Tasks.sleep(Lookup.QUICK.multipliedBy(2));
@@ -155,6 +175,7 @@ class LookupOrderTest {
           catalog: {fields: {state: keyword}, lookup: {LOOKUP}}
           verdict: {fields: {state: keyword}, hide_when: {state: [down]}, lookup: {LOOKUP}}
           tokens: {fields: {tokens: keyword}, derive: {from: [catalog.state], builtin: tokens}}
+          review: {fields: {state: keyword}, lookup: {LOOKUP}}
         """;
     rig =
         new Rig(
