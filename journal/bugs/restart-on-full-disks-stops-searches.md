@@ -16,10 +16,11 @@ A restarted keeper counts only once the control group has committed a new epoch.
 ## The fix
 
 Entries have an `Urgency`. The control group's are taken down to 8 MiB by a leader, and 4 MiB by a follower. A leader without that room hands over to a voter that has it.
+A shard's follower takes the empty entry that opens a term down to 4 MiB too. Without that, a restart of all nodes with 30 MiB free left no shard a leader, and searches for words failed.
 
 ## The test
 
-`MetadataTest.disksThatAreTooFullForShardsStillTakeWrites`.
+`MetadataTest.disksThatAreTooFullForShardsStillTakeWrites` and `ReplicationTest.disksWithoutRoomForWritesStillElectALeaderThatReads`.
 
 ## The cost
 

@@ -345,7 +345,7 @@ final class RaftTransport implements Transport {
   private boolean receiveAppend(Member sender, GroupMessage in) {
     RaftNodeImpl raft = node.get();
     Append append = in.getAppend();
-    if (append.getEntriesCount() > 0 && host.isFull()) {
+    if (lacksRoomFor(append)) {
       return false;
     }
     boolean current = in.getTerm() >= raft.state().term();
@@ -371,6 +371,15 @@ final class RaftTransport implements Transport {
         outOfReach ? in.toBuilder().setAppend(append.toBuilder().clearFlow()).build() : in;
     raft.handle(RaftMessages.decode(sender, handled));
     return current && outOfReach;
+  }
+
+  /** The empty entry that opens a term is vital: its leader serves no read without it. */
+  private boolean lacksRoomFor(Append append) {
+    return append.getEntriesCount() > 0
+        && host.isFull()
+        && (services.log().isSpent()
+            || append.getEntriesList().stream()
+                .anyMatch(entry -> entry.hasChange() || entry.hasData()));
   }
 
   /** Every leader holds all that is committed. The library would overwrite it without a word. */

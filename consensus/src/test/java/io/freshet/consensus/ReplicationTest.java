@@ -223,6 +223,17 @@ class ReplicationTest {
   }
 
   @Test
+  void disksWithoutRoomForWritesStillElectALeaderThatReads() {
+    cluster.write(3);
+    cluster.assertConverges();
+    cluster.founders.forEach(id -> cluster.node(id).disk().leaveFree(100 << 10));
+    cluster.founders.forEach(cluster::start);
+    world.runFor(ofSeconds(5));
+    world.await(cluster.read(cluster.leader(), GROUP));
+    assertThatThrownBy(() -> cluster.write(1)).hasMessageContaining("is full");
+  }
+
+  @Test
   void leaderWithAFullDiskHandsOver() {
     NodeId full = cluster.leader();
     cluster.node(full).disk().fill();
