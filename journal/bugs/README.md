@@ -786,6 +786,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [fan-out-dated-by-leaders-election](fan-out-dated-by-leaders-election.md) | If a change left its shard's log of changes before it was served, `status` called it as old as the leader's election, and raised a false alarm. |
 | 3 | [feed-raises-linked-version-after-split](feed-raises-linked-version-after-split.md) | After a split, the feed's records gave a linked group a higher version than search ever served. |
 | 3 | [feed-refuses-own-cursor](feed-refuses-own-cursor.md) | The feed refused its own cursor when a scan stopped at a parent with a name of 510 to 512 bytes. |
+| 3 | [finish-does-not-name-old-node](finish-does-not-name-old-node.md) | A refused `upgrade finish` did not name the node that still ran 0.5.0. No release had this. |
 | 3 | [finished-import-turns-failed](finished-import-turns-failed.md) | A late report turned a finished import into a failed one. |
 | 3 | [frozen-test-node-is-gone](frozen-test-node-is-gone.md) | A node that a test had frozen died if the shell that had started the test ended meanwhile. |
 | 3 | [full-disk-stops-node-at-upgrade-finish](full-disk-stops-node-at-upgrade-finish.md) | A node with a full disk stopped itself when an upgrade was finished. |

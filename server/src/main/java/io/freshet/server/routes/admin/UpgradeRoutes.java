@@ -1,6 +1,7 @@
 package io.freshet.server.routes.admin;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import io.freshet.control.Admin;
 import io.freshet.model.InvalidInputException;
@@ -36,8 +37,15 @@ public final class UpgradeRoutes {
     return newlyClosing()
         .thenCompose(obstacles -> {
           if (!obstacles.isEmpty()) {
+            // The nodes come first, since one that is upgraded may remove a source's obstacle.
+            String nodes =
+                admin.upgrade().obstacles().stream()
+                    .map(node -> node + "; and ")
+                    .collect(joining());
             throw new InvalidInputException(
-                "the upgrade was not finished, because under its new defaults "
+                "the upgrade was not finished, because "
+                    + nodes
+                    + "under its new defaults "
                     + String.join("; and ", obstacles));
           }
           return admin.finishUpgrade();
