@@ -285,9 +285,22 @@ public record Configuration(
   /** Whether it scores the same index by other weights or synonyms than the one before it. */
   public boolean changesRanking() {
     Configuration previous = transition.previous();
-    return previous != null
-        && previous.index() == index()
-        && !(previous.synonyms.equals(synonyms) && previous.weights().equals(weights()));
+    return previous != null && ranksOtherThan(previous);
+  }
+
+  /** The same, against any other configuration. */
+  public boolean ranksOtherThan(Configuration other) {
+    return other.index() == index()
+        && !(other.synonyms.equals(synonyms) && other.weights().equals(weights()));
+  }
+
+  /**
+   * Whether the ranking may have changed since a version. Only the last change is known.
+   *
+   * @param earlier 0 if the reader has named none
+   */
+  public boolean mayRankOtherThan(long earlier) {
+    return (earlier != 0 && earlier < version - 1) || (earlier < version && changesRanking());
   }
 
   private Map<FieldRef, Float> weights() {

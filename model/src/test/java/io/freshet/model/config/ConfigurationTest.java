@@ -45,6 +45,19 @@ class ConfigurationTest {
   }
 
   @Test
+  void secondChangeDoesNotHideAChangeOfWeights() {
+    String yaml = "owner: c\ngroups:\n  c: {fields: {title: {type: text, weight: %d}}}\n";
+    Configuration first = Configuration.parse(yaml.formatted(1));
+    Configuration weighted = first.next(yaml.formatted(2)).next();
+    Configuration last = weighted.next(weighted.yaml() + "  g: {fields: {x: long}}\n").next();
+
+    assertThat(last.mayRankOtherThan(first.version())).isTrue();
+    assertThat(last.ranksOtherThan(first)).isTrue();
+    assertThat(last.mayRankOtherThan(weighted.version())).isFalse();
+    assertThat(last.mayRankOtherThan(last.version())).isFalse();
+  }
+
+  @Test
   void readsEveryKindOfGroup() {
     assertThat(FIRST.group("catalog").fields())
         .containsExactly(

@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RankingChanges {
   private static final String SETTLED = "settled-ranking";
+  private static final String CHANGED = "changed-ranking";
   private static final Duration PERIOD = Duration.ofMillis(100);
 
   private final Environment environment;
@@ -24,10 +27,14 @@ public final class RankingChanges {
   private final Metadata metadata;
   private Function<Configuration, @Nullable CompletableFuture<?>> moveCutPast = _ -> null;
 
+  private @Nullable Configuration noted;
+
   // Versions of the configuration.
-  private long noted;
   private long changed;
   private long settled;
+
+  /** Until a node that has just started has read which change the control leader last took up. */
+  private boolean lacksHistory;
 
   private boolean isAsking;
 
@@ -49,15 +56,32 @@ public final class RankingChanges {
   /** Whether a search that was read under this configuration has final scores. */
   boolean isSettled(Configuration readUnder) {
     note(readUnder);
-    return Math.min(settled, readUnder.version()) >= changed;
+    return !lacksHistory && Math.min(settled, readUnder.version()) >= changed;
   }
 
   /** Before the finish of the upgrade, the control leader may be one that settles nothing. */
   private void note(Configuration configuration) {
-    if (configuration.version() > noted && environment.level().isSince06()) {
-      noted = configuration.version();
-      changed = configuration.changesRanking() ? noted : changed;
+    Configuration last = noted;
+    if (last != null && configuration.version() <= last.version()) {
+      return;
     }
+    noted = configuration;
+    if (!environment.level().isSince06()) {
+      return;
+    }
+    if (configuration.changesRanking()) {
+      noteChange(configuration.version());
+    } else if (last == null) {
+      // The first version is no change.
+      lacksHistory = configuration.version() > 2;
+    } else if (configuration.ranksOtherThan(last)) {
+      // A version that this node skipped has changed it. The later ones may never be settled.
+      noteChange(last.version() + 1);
+    }
+  }
+
+  private void noteChange(long version) {
+    changed = Math.max(changed, version);
   }
 
   private void tick() {
@@ -67,15 +91,15 @@ public final class RankingChanges {
       return;
     }
     note(present);
-    if (settled < changed && !isAsking) {
+    if ((lacksHistory || settled < changed) && !isAsking) {
       isAsking = true;
       var _ =
-          metadata
-              .get(SETTLED)
+          (lacksHistory ? readHistory() : completedFuture(true))
+              .thenCompose(_ -> metadata.get(SETTLED))
               .thenComposeAsync(
                   stored -> {
-                    stored.ifPresent(
-                        entry -> settled = Longs.fromByteArray(entry.value().toByteArray()));
+                    stored.ifPresent(entry -> settled = versionIn(entry));
+                    lacksHistory = false;
                     return settle(present, stored.map(Metadata.Entry::revision).orElse(0L));
                   },
                   environment.loop())
@@ -83,11 +107,28 @@ public final class RankingChanges {
     }
   }
 
+  private CompletableFuture<?> readHistory() {
+    return metadata
+        .get(CHANGED)
+        .thenAcceptAsync(
+            stored -> stored.ifPresent(entry -> noteChange(versionIn(entry))),
+            environment.loop());
+  }
+
   private CompletableFuture<Boolean> settle(Configuration present, long revision) {
     CompletableFuture<?> moved = settled < changed ? moveCutPast.apply(present) : null;
-    ByteString version = ByteString.copyFrom(Longs.toByteArray(present.version()));
     return moved == null
-        ? CompletableFuture.completedFuture(false)
-        : moved.thenCompose(_ -> metadata.compareAndSet(SETTLED, revision, version));
+        ? completedFuture(false)
+        : CompletableFuture.allOf(metadata.put(CHANGED, encoded(changed)), moved)
+            .thenCompose(
+                _ -> metadata.compareAndSet(SETTLED, revision, encoded(present.version())));
+  }
+
+  private static long versionIn(Metadata.Entry entry) {
+    return Longs.fromByteArray(entry.value().toByteArray());
+  }
+
+  private static ByteString encoded(long version) {
+    return ByteString.copyFrom(Longs.toByteArray(version));
   }
 }

@@ -131,9 +131,7 @@ public final class SearchReplicas implements Views {
   public boolean isReplaced(long index, long configuration) {
     ClusterMap map = cluster.map();
     Configuration present = map == null ? null : map.configuration();
-    return present != null
-        && (index < present.index()
-            || (configuration < present.version() && present.changesRanking()));
+    return present != null && (index < present.index() || present.mayRankOtherThan(configuration));
   }
 
   @Override
