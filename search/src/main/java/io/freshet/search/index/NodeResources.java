@@ -17,8 +17,9 @@ import java.util.function.LongSupplier;
 
 /** What a node's indexes share: threads, a clock, and a heap that is divided among them. */
 final class NodeResources {
-  private static final double LEAST_OVERLAY_SHARE = 0.02;
-  private static final double MOST_OVERLAY_SHARE = 0.06;
+  // Of an index's share of the heap. Closed overlays, and those of old views, take the rest.
+  private static final double LEAST_OVERLAY_SHARE = 1.0 / 15;
+  private static final double MOST_OVERLAY_SHARE = 1.0 / 5;
 
   /**
    * Spare room, overlays being drained, and old views bring an overlay's cost to this many times
@@ -27,7 +28,7 @@ final class NodeResources {
   private static final double OVERLAY_OVERHEAD = 2.5;
 
   /** What a node holds whatever its heap, which a small heap feels. */
-  private static final long IDLE_NODE_BYTES = 48 << 20;
+  static final long IDLE_NODE_BYTES = 48 << 20;
 
   private static final int MIN_LOG_FILE_BYTES = 4 << 10;
   private static final int MAX_LOG_FILE_BYTES = 4 << 20;
@@ -51,6 +52,9 @@ final class NodeResources {
 
   private final long heapBytes;
 
+  /** {@link #IDLE_NODE_BYTES} in a node, and 0 where indexes run without one. */
+  private final long idleBytes;
+
   /** The level whose formats are written. */
   final IntSupplier level;
 
@@ -58,6 +62,7 @@ final class NodeResources {
       Lanes lanes,
       LongSupplier nanoTime,
       long heapBytes,
+      long idleBytes,
       LongSupplier cacheBytes,
       LongSupplier freeDiskBytes,
       IntSupplier level) {
@@ -67,6 +72,7 @@ final class NodeResources {
     this.lanes = lanes;
     this.nanoTime = nanoTime;
     this.heapBytes = heapBytes;
+    this.idleBytes = idleBytes;
     logBuffers = new Buffers(this::logFileBytes);
   }
 
@@ -88,9 +94,9 @@ final class NodeResources {
 
   /** How much the open overlays of one index may hold. They give way as its items take heap. */
   long overlayBudget(long itemBytes) {
-    double heap = (double) heapPerIndex();
-    double left = (HeapShare.INDEX.of((long) heap) - itemBytes) / OVERLAY_OVERHEAD;
-    return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * heap, MOST_OVERLAY_SHARE * heap);
+    double share = (double) shareBeside(idleBytes) / Math.max(1, openIndexes.get());
+    double left = (share - itemBytes) / OVERLAY_OVERHEAD;
+    return (long) Math.clamp(left, LEAST_OVERLAY_SHARE * share, MOST_OVERLAY_SHARE * share);
   }
 
   /**
@@ -98,8 +104,12 @@ final class NodeResources {
    * they fill that room when they fill their share of the heap.
    */
   long roomTakenByLists(long bytes) {
+    return (long) ((double) bytes * ItemRoom.bytes(heapBytes) / shareBeside(IDLE_NODE_BYTES));
+  }
+
+  /** The heap for all overlays and lists of items, if so much else comes out of it. */
+  private long shareBeside(long otherBytes) {
     long share = HeapShare.INDEX.of(heapBytes);
-    return (long)
-        ((double) bytes * ItemRoom.bytes(heapBytes) / Math.max(share / 3, share - IDLE_NODE_BYTES));
+    return Math.max(share / 3, share - otherBytes);
   }
 }

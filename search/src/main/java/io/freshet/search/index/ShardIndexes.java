@@ -49,14 +49,15 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   private final Thread keeper;
 
   public ShardIndexes(Environment environment) {
-    this(environment.disk().folder(FOLDER), environment.heapBytes(), environment.level()::current);
+    this(environment.disk().folder(FOLDER), environment.heapBytes(), NodeResources.IDLE_NODE_BYTES, environment.level()::current);
   }
 
+  /** For indexes that run without a node. */
   public ShardIndexes(Path root, long heapBytes) {
-    this(root, heapBytes, Release.THIS::newestLevel);
+    this(root, heapBytes, 0, Release.THIS::newestLevel);
   }
 
-  private ShardIndexes(Path root, long heapBytes, IntSupplier level) {
+  private ShardIndexes(Path root, long heapBytes, long idleBytes, IntSupplier level) {
     this.root = root;
     Lanes lanes =
         new Lanes(
@@ -70,6 +71,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             lanes,
             System::nanoTime,
             heapBytes,
+            idleBytes,
             PageCache::mostBytes,
             root.toFile()::getUsableSpace,
             level);

@@ -13,6 +13,7 @@ import io.freshet.model.ItemRecord.Visibility;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.ItemRoom;
 import io.freshet.search.Progress;
 import io.freshet.search.ShardIndex;
@@ -162,6 +163,16 @@ class IndexMemoryTest {
 
       assertThat(small.resources.heldBytes).hasValueGreaterThan(ItemRoom.bytes(heapBytes));
     }
+  }
+
+  @Test
+  void overlaysOfASmallHeapLeaveRoomForAnIdleNode() {
+    long heapBytes = 256 << 20;
+    long idleNodeBytes = NodeResources.IDLE_NODE_BYTES;
+    // One is open, three are closed, and an old view holds another.
+    long overlays = 5 * new SteppedNode(new Random(1), heapBytes, idleNodeBytes).resources.overlayBudget(0);
+
+    assertThat(overlays + idleNodeBytes).isLessThanOrEqualTo(HeapShare.INDEX.of(heapBytes));
   }
 
   private void apply(ShardIndex index, int count, IntFunction<ItemRecord> records) {

@@ -24,6 +24,10 @@ final class SteppedNode {
   private long cacheBytes = Long.MAX_VALUE;
 
   SteppedNode(Random random, long heapBytes) {
+    this(random, heapBytes, 0);
+  }
+
+  SteppedNode(Random random, long heapBytes, long idleBytes) {
     this.random = random;
     resources =
         new NodeResources(
@@ -35,6 +39,7 @@ final class SteppedNode {
                 lanes.get(4)::add),
             () -> now,
             heapBytes,
+            idleBytes,
             () -> cacheBytes,
             () -> freeDiskBytes,
             Release.THIS::newestLevel);
