@@ -130,6 +130,7 @@ class PostgresAlterTest extends PostgresFixture {
   @Test
   void blockWhoseKeyIsRewrittenIsLiftedByItsDelete() throws SQLException {
     sql("select publish('v1', 3)");
+    rig.expect("v1", "blocks", "{'region':['world']}");
     sql("alter table blocks alter id type bigint using id + 1000");
     sql("select publish('v1', 4)");
     expectTheTables();
