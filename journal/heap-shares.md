@@ -30,7 +30,7 @@ One node took live writes until it throttled for room, and was then killed and s
 | 100 rare keywords | 128 MB | The same, at 28,000 |
 | One number | 256 MB | The same, at 4.7 million |
 | One number, or a vector | 128 MB | It [died in a merge](bugs/merge-exhausts-small-heap.md). With that fixed, it throttled at 2.1 million, and started again |
-| 50 keywords or 100 words that no other has | 128 and 256 MB | It [died](bugs/distinct-terms-exhaust-small-heap.md) long before its limit |
+| 50 keywords or 100 words that no other has | 128 and 256 MB | It [died](bugs/distinct-terms-exhaust-small-heap.md) long before its limit. With that fixed and 128 MB, keywords throttled at 1.4 million, and it started again |
 
 ## What the sum leaves out
 

@@ -91,7 +91,6 @@ These checks were changed with the fixes, and models that wrote no fix read them
 - `DebeziumTrial` was judged **looser**, twice. It has since been [rewritten](real-debezium.md#the-stricter-trial).
 - The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once.
 - The API tests' `Caller.write` was judged **weaker**: it resends, without a bound, every line that was throttled because the index was catching up.
-- `PostgresAlterTest.blockWhoseKeyIsRewrittenIsLiftedByItsDelete` no longer shows that the block stood first.
 - Nobody has checked these: `SourceGapsTest` lets a reload end the doubt of a failover, three assertions of `KafkaReloadTest` expect a question's gap, and `CompactedTopicTest` expects a withdrawal.
 
 ## A check that is looser than in 0.3.0

@@ -8,8 +8,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
-| 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords can exhaust a heap of 256 MB or less before the node throttles. | [Case](../../testbed/open-bugs/answers/distinct-terms-exhaust-small-heap/show.py) |
-| 3 | [second-change-unmarks-old-weights](second-change-unmarks-old-weights.md) | A second change of configuration unmarks a thawed node's old weights. | [Case](../../testbed/open-bugs/core/second-change-unmarks-old-weights/show.py) |
 
 ## Limits
 
@@ -329,6 +327,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [discard-all-unmarks-lost-deletes](discard-all-unmarks-lost-deletes.md) | `discard --all` answered a sweep's unseen question. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
 | 2 | [discard-cancels-approved-truncation](discard-cancels-approved-truncation.md) | If an operator resumed a Kafka source and discarded its truncation's letter within 2 s, the truncated rows stayed served, and the cluster was healthy. |
+| 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords exhausted a heap of 256 MB or less before the node throttled. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
 | 2 | [drain-leaves-two-controllers](drain-leaves-two-controllers.md) | A drain shrank the control group to two members, and the next restart stopped all searches. |
@@ -876,6 +875,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [s3-retries-end-early-for-many-columns](s3-retries-end-early-for-many-columns.md) | An import of a wide Parquet file gave up on S3 within a second. |
 | 3 | [search-flood-on-new-connections](search-flood-on-new-connections.md) | In a flood over 8,000 new connections, a writer's new connection waits up to 16 s. |
 | 3 | [searchs-now-follows-its-gateway](searchs-now-follows-its-gateway.md) | `now` in a search's own filter or score was its gateway's clock, however wrong. |
+| 3 | [second-change-unmarks-old-weights](second-change-unmarks-old-weights.md) | A second change of configuration unmarked a thawed node's old weights. |
 | 3 | [second-copy-from-one-peer-scans](second-copy-from-one-peer-scans.md) | An emptied node with more shards than peers built some of their indexes from staging, which takes many times as long as copying them. |
 | 3 | [settled-debt-shows-source-retrying](settled-debt-shows-source-retrying.md) | If a takedown and the `DELETE` of its row waited behind a large transaction, the source said `retrying` for 5 s, with "its row is gone without a DELETE", though nothing was wrong. |
 | 3 | [shard-without-replicas-raises-no-alert](shard-without-replicas-raises-no-alert.md) | `FreshetShardLeaderless` stayed silent when all of a shard's staging nodes were down. |

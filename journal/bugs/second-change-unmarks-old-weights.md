@@ -1,22 +1,35 @@
 # second-change-unmarks-old-weights
 
-Status: open
+Status: fixed
 Rank: 3
 
-A second change of configuration unmarks a thawed node's old weights.
+A second change of configuration unmarked a thawed node's old weights.
 
-## Who found it, and how it showed
+## Who found it
 
-An independent tester, a model that wrote none of the code. This is its report. No fix has been tried, and its case is in `testbed/open-bugs`.
+An independent tester, a model that wrote none of the code.
 
-Rank 3. Scores at one cut (R2). A case that 24a60f78 misses.
+## How it showed
 
-**Trigger.** Freeze a follower. Change a weight, and 2 s later add a group. Thaw the follower, which has a search waiting.
+A follower was frozen while a weight was changed and a group was added. When it thawed, it answered at the new cut by the old weight, without `provisional_scores`, in 3 of 5 rounds.
 
-**Expected.** The same scores at one cut, or `provisional_scores`. **Got.** It answers at the new cut by the old weight, without that mark. The replies seen did say `lagging`. `CONTROL=1` leaves the second change out.
+## The cause
 
-**Cause.** `SearchReplicas.isReplaced` asks `present.changesRanking()`, which compares only the last two configurations. `RankingChanges.note` does the same when it skips a version.
+Replicas and gateways compared only the last two configurations.
 
-**A fix to try.** Remember the last version that changed the ranking, and mark requests below it.
+## The fix
 
-**Runs.** A race: 3 of 5 rounds, in 2 of 2 runs. Without the second change, 0 of 4 rounds.
+A replica marks every request that is more than one version behind. A gateway also compares a new configuration with the last one that it saw.
+The control leader stores the version of each change that it begins to settle, and a node reads that when it starts. So a new leader also finishes what the last one began.
+
+## The test
+
+`RankingChangesTest`, whose two cases fail without the fix, and `ConfigurationTest.secondChangeDoesNotHideAChangeOfWeights` for the replica's comparison. No test freezes a node. The case, which does, passed in 2 of 2 runs.
+
+## The cost
+
+A node that is two versions behind gives provisional scores, even if no weight changed. So does one that has just started, until it has read two keys of the control group.
+
+## What remains
+
+A node that skips a change of weights, its reversal and a third change sees no difference. Nor does one that starts after two changes, before the leader has stored the first. Either could give a second unmarked answer only at a cut from before those changes.

@@ -49,7 +49,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
   private final Thread keeper;
 
   public ShardIndexes(Environment environment) {
-    this(environment.disk().folder(FOLDER), environment.heapBytes(), NodeResources.IDLE_NODE_BYTES, environment.level()::current);
+    this(
+        environment.disk().folder(FOLDER),
+        environment.heapBytes(),
+        NodeResources.IDLE_NODE_BYTES,
+        environment.level()::current);
   }
 
   /** For indexes that run without a node. */

@@ -111,8 +111,7 @@ public final class RankingChanges {
     return metadata
         .get(CHANGED)
         .thenAcceptAsync(
-            stored -> stored.ifPresent(entry -> noteChange(versionIn(entry))),
-            environment.loop());
+            stored -> stored.ifPresent(entry -> noteChange(versionIn(entry))), environment.loop());
   }
 
   private CompletableFuture<Boolean> settle(Configuration present, long revision) {

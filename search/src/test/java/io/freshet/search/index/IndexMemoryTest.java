@@ -170,7 +170,8 @@ class IndexMemoryTest {
     long heapBytes = 256 << 20;
     long idleNodeBytes = NodeResources.IDLE_NODE_BYTES;
     // One is open, three are closed, and an old view holds another.
-    long overlays = 5 * new SteppedNode(new Random(1), heapBytes, idleNodeBytes).resources.overlayBudget(0);
+    long overlays =
+        5 * new SteppedNode(new Random(1), heapBytes, idleNodeBytes).resources.overlayBudget(0);
 
     assertThat(overlays + idleNodeBytes).isLessThanOrEqualTo(HeapShare.INDEX.of(heapBytes));
   }
