@@ -440,6 +440,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
 | 2 | [lone-atomic-line-is-not-remembered](lone-atomic-line-is-not-remembered.md) | The refusal of an item's only line in an atomic write was not remembered, so a late copy could apply. |
+| 2 | [lone-deposed-broker-proves-freshness](lone-deposed-broker-proves-freshness.md) | A deposed broker that believed itself the only live one proved its source current, so a takedown was served unmarked. |
 | 2 | [lone-tombstone-spares-snapshots-item](lone-tombstone-spares-snapshots-item.md) | If a snapshot had brought an id's new item, and compaction then took that item's delete, the item stayed served for good. |
 | 2 | [long-key-of-dotted-topic-deletes-other-item](long-key-of-dotted-topic-deletes-other-item.md) | The subject `videos-key` counted as proof for the topic `search.videos`. |
 | 2 | [long-key-read-as-avro-deletes-other-item](long-key-read-as-avro-deletes-other-item.md) | A plain 8-byte key was taken for Avro, and its tombstone deleted another item. |

@@ -20,7 +20,7 @@ import org.apache.kafka.common.utils.LogContext;
 import org.apache.kafka.common.utils.Time;
 
 /** Calls to chosen brokers, for one thread. Kafka's own clients choose whom they ask. */
-final class BrokerCalls implements AutoCloseable {
+final class BrokerCalls implements ProvenEnds.Calls {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long POLL_MILLIS = 50;
 
@@ -50,18 +50,14 @@ final class BrokerCalls implements AutoCloseable {
             null);
   }
 
-  /**
-   * Replaces any call that still waits to be sent to this broker.
-   *
-   * @param onEnd runs within some {@link #await}, with nothing if the call failed
-   */
-  void ask(
+  @Override
+  public void ask(
       Node broker, AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> onEnd) {
     unsent.put(broker, new Call(request, onEnd));
   }
 
-  /** Carries the calls on until the test holds, and says whether it did so in time. */
-  boolean await(BooleanSupplier isEnough) throws InterruptedException {
+  @Override
+  public boolean await(BooleanSupplier isEnough) throws InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (true) {
       if (Thread.interrupted()) {
