@@ -653,6 +653,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [sweep-overtakes-snapshots-rows](sweep-overtakes-snapshots-rows.md) | Without Kafka Connect's address, a repeated snapshot's rows were withdrawn until they came, if Debezium sent nothing to their partitions for ten seconds after its last row. |
 | 2 | [sweep-passes-waiting-delete](sweep-passes-waiting-delete.md) | A sweep reported a takedown as standing while its delete was waiting, and the letter stayed. After a truncation the delete was refused too, so the item stayed hidden. |
 | 2 | [sweep-skips-tombstones](sweep-skips-tombstones.md) | A truncated verdict of a deleted item came back on the id's next item, and the audit called it clean. |
+| 2 | [sweep-withdraws-unreadable-events](sweep-withdraws-unreadable-events.md) | A compacted topic's sweep withdrew live items whose events it could no longer read, with no letter and no mark. |
 | 2 | [switch-drops-stale-verdict](switch-drops-stale-verdict.md) | A switch of model served an item that only the old model had hidden. |
 | 2 | [switch-ignores-edits-during-build](switch-ignores-edits-during-build.md) | An item that was written while a switch's index was built could lose its derived value. |
 | 2 | [switch-passes-live-backlog](switch-passes-live-backlog.md) | `config switch` passed while thousands of items lacked the new model's value. |

@@ -39,6 +39,7 @@ final class TopicReload implements AutoCloseable {
   private static final int BYTES_AT_ONCE = 4 << 20;
   private static final int MAX_SUSPECTS = 100_000;
   private static final int MAX_TOMBSTONES = 250_000;
+  private static final int MAX_UNREADABLE = 100_000;
 
   /** Debezium dates a snapshot a moment after it has taken its position. */
   private static final long TAKING_MILLIS = 500;
@@ -56,6 +57,11 @@ final class TopicReload implements AutoCloseable {
       return starts.values().stream().allMatch(start -> start == 0);
     }
   }
+
+  private record Spot(TopicPartition partition, long offset) {}
+
+  /** The events in which no id can be read now, as when their schemas are lost. */
+  private final Set<Spot> unreadable = new HashSet<>();
 
   private final KafkaSource source;
   private final Context context;
@@ -90,7 +96,25 @@ final class TopicReload implements AutoCloseable {
         letters.keys(before(scan.ends(topics.partitions()))),
         isLive,
         _ -> true);
-    return reload;
+    return sparingUnreadable(reload);
+  }
+
+  /** A value whose own event is still there has lost no delete, even if that cannot be read. */
+  private Evidence sparingUnreadable(Evidence evidence) {
+    Map<Long, TopicPartition> streams = topics.streams(_ -> true);
+    return (id, cell, shard) -> {
+      Change.Place value = cell.marks().rowAt();
+      TopicPartition partition = value == null ? null : streams.get(value.stream());
+      if (value != null
+          && partition != null
+          && unreadable.contains(new Spot(partition, value.offset()))) {
+        return Verdict.KEPT;
+      }
+      Verdict verdict = evidence.judge(id, cell, shard);
+      return verdict == Verdict.GONE && unreadable.size() == MAX_UNREADABLE
+          ? Verdict.UNSURE
+          : verdict;
+    };
   }
 
   /**
@@ -112,7 +136,7 @@ final class TopicReload implements AutoCloseable {
     boolean mayHaveLost =
         context.gaps().ofSource(source.name).stream()
             .anyMatch(gap -> gap.cause().startsWith(Gaps.AMID));
-    return (id, cell, shard) -> {
+    return sparingUnreadable((id, cell, shard) -> {
       if (reload.judge(id, cell, shard) == Evidence.Verdict.KEPT) {
         return Evidence.Verdict.KEPT;
       }
@@ -126,7 +150,7 @@ final class TopicReload implements AutoCloseable {
       }
       untraced.run();
       return Evidence.Verdict.KEPT;
-    };
+    });
   }
 
   /** When a topic grows, a key's old partition keeps its last row there for ever. */
@@ -314,6 +338,13 @@ final class TopicReload implements AutoCloseable {
           if (counts.test((ReadEvent) reading.event())) {
             keys.note(event);
             marking.add(reading);
+            if (reading.rejection() != null
+                && reading.target() == null
+                && !event.isTombstone()
+                && unreadable.size() < MAX_UNREADABLE) {
+              unreadable.add(
+                  new Spot(new TopicPartition(event.topic(), event.partition()), event.offset()));
+            }
           }
         });
     marking.flush();

@@ -74,6 +74,26 @@ class CompactedTopicTest extends KafkaFixture {
   }
 
   @Test
+  void sweepKeepsAnItemWhoseEventCanNoLongerBeRead() {
+    filler = "{'new':'filler','version':1,'fields':{}}";
+    start("group: catalog, paths: {id: old}");
+    send(0, "gone", "{'old':'gone','version':1,'fields':{}}");
+    // Its key cannot stand in for its id.
+    send(0, "{'key':1}", "{'old':'kept','version':1,'fields':{}}");
+    awaitCommit(2);
+    restart(yaml("group: catalog, paths: {id: new}"));
+    settle();
+    rig.stop();
+    send(0, "gone", null);
+    compactUntil("gone", 0);
+
+    rig.start().expect("gone", "catalog", "withdrawn");
+
+    settle();
+    assertThat(rig.shown("kept", "catalog")).isEqualTo("{}");
+  }
+
+  @Test
   void approvedSweepIsMadeThoughItsLetterIsDiscardedAtOnce() throws Exception {
     start("group: catalog");
     Change imported =
