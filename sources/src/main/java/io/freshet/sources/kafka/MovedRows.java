@@ -14,6 +14,7 @@ import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * its item. The two may be read in either order.
  *
  * <p>They are one update if Debezium's headers pair them, if they name one life, or if they are of
- * one transaction and no id is ever used again. One thread uses it.
+ * one transaction and no id is ever used again. A row that changes its key also changes its
+ * partition, so the halves of several such updates may come in any order. One thread uses it.
  */
 final class MovedRows {
   /** The insert has so long to reach its topic, from the last sign of its transaction. */
@@ -51,8 +53,14 @@ final class MovedRows {
   /**
    * @param life that of the item which it would end
    * @param mayBeAMove whether it ends an item whose table may be partitioned by another column
+   * @param earlier the item's earlier changes that other partitions have brought since
    */
-  private record Waiting(Reading delete, @Nullable Life life, boolean mayBeAMove) {
+  private record Waiting(
+      Reading delete, @Nullable Life life, boolean mayBeAMove, List<Reading> earlier) {
+    Stream<Reading> inOrder() {
+      return Stream.concat(earlier.stream(), Stream.of(delete));
+    }
+
     ReadEvent event() {
       return (ReadEvent) delete.event();
     }
@@ -123,6 +131,7 @@ final class MovedRows {
     List<Reading> passed = new ArrayList<>(readings.size());
     Map<Target, Life> lives = new HashMap<>();
     Map<Target, Boolean> hiding = new HashMap<>();
+    Map<Target, ReadEvent> inserts = new HashMap<>();
     for (Reading reading : readings) {
       ReadEvent event = (ReadEvent) reading.event();
       Target target = reading.target();
@@ -132,7 +141,26 @@ final class MovedRows {
       if (known != null && isResent(event, known.event())) {
         continue;
       }
+      boolean isHalf =
+          target != null
+              && mayBeHalf(reading)
+              && followsItsInsert(
+                  event, requireNonNull(stored.get(target)).cell(target.group()), inserts.get(target));
+      if (known != null && wasOvertakenBy(known.event(), event)) {
+        if (!isHalf && !event.is(Trait.KEEPS_ITS_ID)) {
+          known.earlier().add(reading);
+          bytes += event.bytes();
+        }
+        continue;
+      }
       Waiting before = target == null ? null : remove(target);
+      if (before != null) {
+        passed.addAll(before.earlier());
+      }
+      if (target != null && reading.change() != null && isInsert(event)) {
+        inserts.merge(
+            target, event, (one, next) -> one.inStream().wasMadeAfter(next.inStream()) ? one : next);
+      }
       if (target != null && event.life() != null) {
         lives.put(target, event.life());
       }
@@ -151,10 +179,10 @@ final class MovedRows {
         passed.add(reading);
         continue;
       }
-      Cell cell = requireNonNull(stored.get(target)).cell(target.group());
-      if (followsItsInsert(event, cell)) {
+      if (isHalf) {
         continue;
       }
+      Cell cell = requireNonNull(stored.get(target)).cell(target.group());
       boolean mayBeStaged = !event.is(Trait.KEEPS_ITS_ID);
       if (mayBeStaged
           && (ended.contains(commitOf(event))
@@ -181,7 +209,8 @@ final class MovedRows {
             new Waiting(
                 reading,
                 lives.containsKey(target) ? lives.get(target) : cell.life(),
-                mayBeAMove(reading)));
+                mayBeAMove(reading),
+                new ArrayList<>()));
         heardAt.put(commitOf(event), nowNanos);
         beganAt.putIfAbsent(commitOf(event), nowNanos);
         bytes += event.bytes();
@@ -201,6 +230,19 @@ final class MovedRows {
         && requireNonNull(event.log()).commit() < delete.inStream().sourcePosition()
         && (delete.inStream().wasMadeAfter(place)
             || (place.isCopyOf(delete.inStream()) && event.is(Trait.PRECEDES_TOMBSTONE)));
+  }
+
+  /** Such a change says nothing about the delete, and would end its hold if it were staged. */
+  private static boolean wasOvertakenBy(ReadEvent delete, ReadEvent change) {
+    Change.Place place = change.inStream();
+    return !delete.is(Trait.KEEPS_ITS_ID)
+        && place.sourcePosition() != 0
+        && place.stream() != delete.inStream().stream()
+        && delete.inStream().wasMadeAfter(place);
+  }
+
+  private static boolean isInsert(ReadEvent event) {
+    return event.log() != null && event.log().kind() == LogEvent.Kind.INSERT;
   }
 
   /** Without a GTID, the name of a transaction may be that of a connection which has made many. */
@@ -230,26 +272,44 @@ final class MovedRows {
 
   private boolean areOneUpdate(Waiting delete, ReadEvent insert) {
     ReadEvent first = delete.event();
-    if (insert.log() == null
-        || insert.log().kind() != LogEvent.Kind.INSERT
-        || first.inStream().wasMadeAfter(insert.inStream())) {
+    if (!isInsert(insert) || first.inStream().wasMadeAfter(insert.inStream())) {
       return false;
     }
     if (delete.life() != null && insert.life() != null) {
       return delete.life().equals(insert.life());
     }
-    return first.transaction().equals(insert.transaction())
-        && (neverReusesIds
-            || removalMayReveal
-            || (first.event().keyChanged() && insert.inStream().isCopyOf(first.inStream())));
+    boolean isOneTransaction = first.transaction().equals(insert.transaction());
+    if (neverReusesIds || removalMayReveal) {
+      return isOneTransaction || mayHaveMovedBetween(first, insert);
+    }
+    return isOneTransaction
+        && first.event().keyChanged()
+        && insert.inStream().isCopyOf(first.inStream());
   }
 
-  /** Whether the same item's insert has overtaken the delete, through another partition. */
-  private boolean followsItsInsert(ReadEvent delete, Cell cell) {
+  /** Whether the row may have had another key meanwhile, whose events are in another partition. */
+  private static boolean mayHaveMovedBetween(ReadEvent delete, ReadEvent insert) {
+    byte[] key = delete.event().key();
+    return insert.inStream().wasMadeAfter(delete.inStream())
+        && (!Arrays.equals(key, insert.event().key()) || RecordKeys.columns(key).size() > 1);
+  }
+
+  /**
+   * Whether the same item's insert has overtaken the delete, through another partition.
+   *
+   * @param unstaged the newest insert that has passed since the cell was read
+   */
+  private boolean followsItsInsert(ReadEvent delete, Cell cell, @Nullable ReadEvent unstaged) {
+    return (cell.latest() != null
+            && followsItsInsert(delete, cell, cell.marks().lastCreation(), cell.life()))
+        || (unstaged != null
+            && followsItsInsert(delete, cell, unstaged.inStream(), unstaged.life()));
+  }
+
+  private boolean followsItsInsert(
+      ReadEvent delete, Cell cell, Change.@Nullable Place insert, @Nullable Life life) {
     Change.Place place = delete.inStream();
-    Change.Place insert = cell.marks().lastCreation();
     if (insert == null
-        || cell.latest() == null
         || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
       return false;
     }
@@ -258,7 +318,7 @@ final class MovedRows {
     boolean isSameItem =
         (namesLives
                 && (delete.life() != null
-                    ? delete.life().equals(cell.life())
+                    ? delete.life().equals(life)
                     : (cell.marks().lastDelete() == null
                         || insert.sourceMillis() == place.sourceMillis())))
             || neverReusesIds;
@@ -324,8 +384,9 @@ final class MovedRows {
     List<Reading> passed = new ArrayList<>();
     stored.forEach((target, row) -> {
       Waiting waiting = requireNonNull(remove(target));
+      passed.addAll(waiting.earlier());
       if (!waiting.event().is(Trait.KEEPS_ITS_ID)
-          && !followsItsInsert(waiting.event(), row.cell(target.group()))) {
+          && !followsItsInsert(waiting.event(), row.cell(target.group()), null)) {
         passed.add(waiting.delete());
       }
     });
@@ -348,17 +409,17 @@ final class MovedRows {
     return deletes.isEmpty() && heardAt.isEmpty();
   }
 
-  /** The deletes that may yet be staged. */
+  /** The deletes that may yet be staged, each after the changes that wait with it. */
   List<Reading> waiting() {
     return deletes.values().stream()
         .filter(each -> !each.event().is(Trait.KEEPS_ITS_ID))
-        .map(Waiting::delete)
+        .flatMap(Waiting::inOrder)
         .toList();
   }
 
   private @Nullable Waiting remove(Target target) {
     Waiting waiting = deletes.remove(target);
-    bytes -= waiting == null ? 0 : waiting.event().bytes();
+    bytes -= waiting == null ? 0 : waiting.inOrder().mapToLong(each -> each.event().bytes()).sum();
     return waiting;
   }
 }
