@@ -115,7 +115,7 @@ final class HistoryRows {
         end = isLast(column.getValue()) ? column.getKey() : null;
       }
     } else if (read.isCreation()) {
-      end = endIfOldRow(read, previous != null ? previous : before(event));
+      end = endIfOldRow(read, updateBefore(read, previous));
     }
     if (end != null) {
       ends = stored.update(new Ends(Map.of(event.topic(), end))::addedTo);
@@ -123,12 +123,31 @@ final class HistoryRows {
     return end;
   }
 
-  /** An earlier reader may have stopped between an update and its history row. */
-  private @Nullable ReadEvent before(KafkaEvent first) {
-    KafkaEvent found =
-        first.offset() > 0 && mayHaveAPeriod(new Envelope(first.parse()))
-            ? bases.eventBefore(first)
-            : null;
+  /**
+   * The event that would show the insert's old row. An earlier reader may have stopped between the
+   * two, and the update of a key may have put its own insert there.
+   */
+  private @Nullable ReadEvent updateBefore(ReadEvent insert, @Nullable ReadEvent previous) {
+    if ((previous != null && !followsANewKey(insert, previous))
+        || !mayHaveAPeriod(new Envelope(insert.event().parse()))) {
+      return previous;
+    }
+    ReadEvent last = previous != null ? previous : before(insert.event());
+    return last != null && followsANewKey(insert, last) ? before(last.event()) : last;
+  }
+
+  private static boolean followsANewKey(ReadEvent insert, ReadEvent previous) {
+    return previous.event().keyChanged()
+        && !previous.is(Trait.PRECEDES_TOMBSTONE)
+        && !insert.event().keyChanged()
+        && previous.transaction().equals(insert.transaction());
+  }
+
+  private @Nullable ReadEvent before(KafkaEvent later) {
+    KafkaEvent found = later.offset() > 0 ? bases.eventBefore(later) : null;
+    if (found != null && found.isTombstone() && found.offset() > 0) {
+      found = bases.eventBefore(found);
+    }
     return found == null ? null : (ReadEvent) source.reader.read(found).event();
   }
 

@@ -311,6 +311,25 @@ class DebeziumKeysTest extends KafkaFixture {
     assertThat(rig.shown("a", "catalog")).isEqualTo("deleted");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void historyRowOfAChangedKeyBringsNoItemBack(boolean restartsBetween) {
+    connector = "mariadb";
+    start(OWNER);
+    String living = LIVING.formatted("old");
+    post(event(0, "c", "{'id':'a'}", living));
+    keyChange(0, 0, "{'id':'a'}", "{'id':'b'}", living, living.replace("'a'", "'b'"))
+        .forEach(this::post);
+    if (restartsBetween) {
+      settle();
+      restart(yaml(OWNER));
+    }
+    post(event(0, "c", "{'id':'a'}", ENDED.formatted("old")));
+    settle();
+
+    assertThat(Stream.of("a", "b").filter(rig::isServed)).containsExactly("b");
+  }
+
   @Test
   void endOfAPeriodWithholdsItsRowUntilTheTableIsKnownToBeVersioned() {
     connector = "mariadb";
