@@ -77,7 +77,9 @@ record FormerTables(Step step, GroupSpec group) {
     return sent.part(1) >= FIRST_POSITION
         || sent.part(2) != 0
         || sent.size() == 3
-        || sent.size() == 4;
+        || sent.size() == 4
+        // A delete near the start of a file of MySQL's log.
+        || (sent.size() > 4 && sent.part(1) != 0);
   }
 
   private static Version lowered(Version version) {

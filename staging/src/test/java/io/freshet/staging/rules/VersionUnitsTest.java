@@ -163,6 +163,23 @@ class VersionUnitsTest {
     assertThat(item.cell(1).version()).isGreaterThan(ofTable);
   }
 
+  @Test
+  void lateDeleteInMySqlsLogLowersNoOtherChild() {
+    Item item = new Item();
+    item.configuration =
+        Configuration.parse(
+            "{owner: catalog, groups: {catalog: {fields: {title: text}}, blocks: {many: true, fields: {kind: keyword}}}, sources: {s: {type: kafka, group: blocks}}}");
+    for (Child copy :
+        List.of(
+            block("1", Version.of(5, 1_200_000, 0), "legal"),
+            Child.removed("2", Tombstones.justAbove(Version.of(5, 900_000, 0))),
+            block("1", Version.of(5, 1_100_000, 0), "older"))) {
+      item.live(Change.Children.some(A, 1, List.of(copy)));
+    }
+
+    assertThat(item.cell(1).fields().get(1)).isEqualTo(List.of("legal"));
+  }
+
   private static Child block(String key, Version version, String kind) {
     return Child.live(key, version, Fields.of(null, kind));
   }
