@@ -73,7 +73,7 @@ These were read in the code, unless a run is named.
 | Versions | After a group moves from PostgreSQL to a topic, events may lose in silence if their versions have three or four parts, and it holds children or the configuration has changed again. So may those of a new `paths.version` with lower values |
 | Commands | `PUT /v1/copies` was answered 200 after a pause of 1.2 s that seems to have begun while the node was already handling it (seen once, in `LateRequestsTest`, which now waits until the node has stopped). Whether it took effect before or after the pause is not known. A revision that is asked of a 0.5.0 node is missing, so the command goes without one. A question that comes again in the same words has the same revision. A pause just before `resume` reads its question is not noticed |
 | Kafka | A mirror that stamps records anew may let an old snapshot end a gap |
-| Debezium | An owner's delete that waits in `MovedRows` while its table is truncated leaves the item withdrawn and not deleted, so its values stay stored (seen in a test). Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
+| Debezium | With lives, [two moves of a reused id](bugs/two-moves-in-backlog-erase-other-groups.md) may still end its other groups. An owner's delete that waits in `MovedRows` while its table is truncated leaves the item withdrawn and not deleted, so its values stay stored (seen in a test). Blocks whose keys collided under 0.5.0 get no doubt at the finish. One run with exactly-once Connect stalled, marked, after a broker froze |
 | Encodings | A forwarded key GUID that the registry lacks keeps its header. Proof of a key's schema is kept only in memory, and a refusal is not cached |
 | Lookups | A hot item is asked about again every 300 ms, though nothing new was announced. The audit does not resend a throttled announcement |
 | MariaDB | If a versioned table's key lacks the period's end, compaction keeps its history row and takes the living one. Only the stream's reader skips history rows: a sweep's scan, a replay and a lent partition do not. A `BIGINT UNSIGNED` id above 2^63 is served as a negative number, and rows that a swapped table lacks stay served (both seen). A failed task of Debezium's leaves replies unmarked (seen) |

@@ -8,6 +8,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
+| 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. | [Case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py) |
 
 ## Limits
 
@@ -71,6 +72,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [dropped-bound-needs-no-yes](dropped-bound-needs-no-yes.md) | Dropping or moving a bound of `serve` needed no yes, though the manual says that it does. |
 | 1 | [early-row-builds-on-old-items-value](early-row-builds-on-old-items-value.md) | A row that came before its new item lost to the old item's value, or was merged into it. |
 | 1 | [early-row-lifts-ban-and-required](early-row-lifts-ban-and-required.md) | The next item's row lifted the old item's ban, or filled its `required` group. |
+| 1 | [edit-after-move-erases-other-groups](edit-after-move-erases-other-groups.md) | An edit soon after a row's move between partitions erased the item's other groups. |
 | 1 | [edits-fill-all-disks-for-good](edits-fill-all-disks-for-good.md) | Edits that made no item larger filled all disks, and no write or takedown passed again. |
 | 1 | [emptied-sole-seed-founds-second-cluster](emptied-sole-seed-founds-second-cluster.md) | A sole seed that returned with an empty folder founded a second cluster beside its own, and acknowledged writes. |
 | 1 | [erase-leaves-deleted-children](erase-leaves-deleted-children.md) | `erase ID` confirmed while the item's deleted children were in other shards' files. |
@@ -199,6 +201,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [truncations-keep-cluster-closed](truncations-keep-cluster-closed.md) | After a lost slot, a small table that was truncated now and then kept all searches closed. |
 | 1 | [two-copies-never-heal](two-copies-never-heal.md) | With two staging copies, one damaged byte on one disk stopped the shard for good, though the other copy was whole. |
 | 1 | [two-copies-stuck-on-former-folder](two-copies-stuck-on-former-folder.md) | With two staging copies, a node that started once on an empty folder and then on its own again left its shard without a leader for good. |
+| 1 | [two-moves-in-backlog-erase-other-groups](two-moves-in-backlog-erase-other-groups.md) | Two moves of a row in one backlog erased the item's other groups. |
 | 1 | [two-sources-one-consumer-group](two-sources-one-consumer-group.md) | Two Kafka sources with one topic and one `group.id` each got half the events. |
 | 1 | [unmapped-blob-kills-nodes](unmapped-blob-kills-nodes.md) | One row with a large value in a column that was not even mapped took the cluster down, again after each restart. |
 | 1 | [update-in-added-child-table-lifts-other-tables-block](update-in-added-child-table-lifts-other-tables-block.md) | An update in a child table that was added later overwrote another table's block. |
@@ -402,6 +405,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [kafka-json-numbers-changed](kafka-json-numbers-changed.md) | Numbers from Kafka passed through a double, so digits were lost, and `1e999` made replies that were not JSON. |
 | 2 | [kafka-sweep-skips-tombstones](kafka-sweep-skips-tombstones.md) | If compaction took the delete of a deleted item's approval, the sweep left it on the tombstone, and the id's next item was served as approved. |
 | 2 | [keeper-restart-stops-all-queries](keeper-restart-stops-all-queries.md) | After two keepers had restarted together, one shard without a leader stopped every query. |
+| 2 | [key-update-revives-row-of-later-versioned-table](key-update-revives-row-of-later-versioned-table.md) | If the first update of a versioned table of MariaDB's changed a key, the old key's item was served for good. |
 | 2 | [keyless-child-lifts-standing-block](keyless-child-lifts-standing-block.md) | In a child table without a key, an insert lifted a block that nobody had deleted. |
 | 2 | [keys-now-follows-the-gateways-clock](keys-now-follows-the-gateways-clock.md) | In a key's filter, `now` was each gateway's own clock. A gateway that ran ahead showed embargoed items, and the next one hid them again. |
 | 2 | [keyword-fields-exhaust-heap](keyword-fields-exhaust-heap.md) | Items with many keyword fields filled a small heap before writes were throttled. |
@@ -423,6 +427,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-copy-undoes-correction](late-copy-undoes-correction.md) | A late copy of a put with a mistyped version undid its correction and every write since, takedowns too, and froze the group again. |
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
 | 2 | [late-delete-spares-twice-announced-value](late-delete-spares-twice-announced-value.md) | When an import overtook a delete, a group that was owed then, and was announced again before the delete, kept the deleted item's value. |
+| 2 | [late-delete-zeroes-versions-of-children](late-delete-zeroes-versions-of-children.md) | With MySQL or MariaDB, a child could stay for good in an item that it had left, or go back to an older value. |
 | 2 | [late-expiry-of-older-life-is-dropped](late-expiry-of-older-life-is-dropped.md) | An older life's embargo or expiry bound the id's next item only if it arrived first. |
 | 2 | [late-key-schema-loses-delete](late-key-schema-loses-delete.md) | A tombstone was set aside if the registry was two seconds late with its key's schema. |
 | 2 | [late-line-of-deleted-item-drops-its-ban](late-line-of-deleted-item-drops-its-ban.md) | A line that a delete had overtaken dropped the ban, though it still named a banned parent. |

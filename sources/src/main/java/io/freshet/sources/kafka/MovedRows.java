@@ -145,7 +145,9 @@ final class MovedRows {
           target != null
               && mayBeHalf(reading)
               && followsItsInsert(
-                  event, requireNonNull(stored.get(target)).cell(target.group()), inserts.get(target));
+                  event,
+                  requireNonNull(stored.get(target)).cell(target.group()),
+                  inserts.get(target));
       if (known != null && wasOvertakenBy(known.event(), event)) {
         if (!isHalf && !event.is(Trait.KEEPS_ITS_ID)) {
           known.earlier().add(reading);
@@ -159,7 +161,9 @@ final class MovedRows {
       }
       if (target != null && reading.change() != null && isInsert(event)) {
         inserts.merge(
-            target, event, (one, next) -> one.inStream().wasMadeAfter(next.inStream()) ? one : next);
+            target,
+            event,
+            (one, next) -> one.inStream().wasMadeAfter(next.inStream()) ? one : next);
       }
       if (target != null && event.life() != null) {
         lives.put(target, event.life());
@@ -309,8 +313,7 @@ final class MovedRows {
   private boolean followsItsInsert(
       ReadEvent delete, Cell cell, Change.@Nullable Place insert, @Nullable Life life) {
     Change.Place place = delete.inStream();
-    if (insert == null
-        || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
+    if (insert == null || (insert.liesBefore(place) && !insert.wasMadeAfter(place))) {
       return false;
     }
     // Without any delete, stated or implied by a newer life, the id has had only one item.

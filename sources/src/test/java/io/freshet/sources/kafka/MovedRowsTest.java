@@ -44,10 +44,16 @@ class MovedRowsTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "reuses_ids: false, 1u", "reuses_ids: false, 10", "reuses_ids: false, 12",
-    "reuses_ids: false, u1u2u0u", "reuses_ids: false, 1010", "reuses_ids: false, u1u2d",
-    "paths: {life: after.born}, 1u", "paths: {life: after.born}, 10",
-    "paths: {life: after.born}, u1u2u0u", "paths: {life: after.born}, u10d"
+    "reuses_ids: false, 1u",
+    "reuses_ids: false, 10",
+    "reuses_ids: false, 12",
+    "reuses_ids: false, u1u2u0u",
+    "reuses_ids: false, 1010",
+    "reuses_ids: false, u1u2d",
+    "paths: {life: after.born}, 1u",
+    "paths: {life: after.born}, 10",
+    "paths: {life: after.born}, u1u2u0u",
+    "paths: {life: after.born}, u10d"
   })
   void itemKeepsItsOtherGroupsUnlessItIsDeleted(String setting, String steps) {
     configuration =
@@ -68,7 +74,7 @@ class MovedRowsTest {
     apply(new Change.Put(ItemId.of("a"), SCORES, Version.of(1), Fields.of(7L)));
     Row before = row;
     int shelf = 0;
-    for (char step : steps.toCharArray()) {
+    for (char step : Lists.charactersOf(steps)) {
       transaction++;
       send(step == 'u' ? "u" : "d", shelf);
       if (Character.isDigit(step)) {
