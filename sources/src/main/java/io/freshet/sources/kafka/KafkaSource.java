@@ -432,13 +432,12 @@ public final class KafkaSource implements Source {
             });
     StoredPaddedIds stored = new StoredPaddedIds(context, name, group.id());
     Task idWatch =
+        Task.heavy("kafka-ids-" + name, activity, () -> stored.watch(paddedIds.areRefused()));
+    Task respelling =
         Task.heavy(
-            "kafka-ids-" + name,
+            "kafka-spellings-" + name,
             activity,
-            () -> {
-              new OldSpellings(this, cluster, activity).withhold();
-              stored.watch(paddedIds.areRefused());
-            });
+            new OldSpellings(this, cluster, activity)::withhold);
     StrayCopies strays = new StrayCopies(cluster, filled, activity);
     Task mending = Task.heavy("kafka-children-" + name, activity, strays::removeOnce);
     FirstRead first = new FirstRead(this, filled, cluster, activity);
@@ -467,6 +466,7 @@ public final class KafkaSource implements Source {
       asking.close();
       connectWatch.close();
       mending.close();
+      respelling.close();
       sweeps.interrupt();
       idWatch.interrupt();
       topicReader.close();

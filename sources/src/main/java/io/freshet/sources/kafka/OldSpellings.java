@@ -12,6 +12,7 @@ import io.freshet.sources.support.Stored;
 import io.freshet.sources.values.Takedowns;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,6 +22,8 @@ import java.util.List;
  * once, and withholds each, with its item, until an event brings its row again.
  */
 record OldSpellings(KafkaSource source, Context context, Activity activity) {
+  private static final Duration LOOK_GAP = Duration.ofSeconds(1);
+
   void withhold() throws InterruptedException {
     Stored<String> done =
         new Stored<>(context.metadata(), "sources/respelled/" + source.group.id(), String.class);
@@ -37,6 +40,10 @@ record OldSpellings(KafkaSource source, Context context, Activity activity) {
         || source.group.isOfChildRows()
         || rule.equals(done.get())) {
       return;
+    }
+    // Release 0.5.0 hides an item for any hold on such a group, unless that is served stale.
+    while (source.group.serveStale() && !context.isSince06()) {
+      Thread.sleep(LOOK_GAP);
     }
     context.scan(items -> {
       List<Change> holds = new ArrayList<>();

@@ -15,7 +15,8 @@ import java.util.function.BiFunction;
 
 /**
  * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer.
- * The {@link Sweeper}'s thread uses it.
+ * Release 0.5.0 would never lift such a hold, so until an upgrade is finished there is only the
+ * question. The {@link Sweeper}'s thread uses it.
  */
 record RowsOfOtherNames(KafkaSource source, Context context, Activity activity) {
   private interface Choice {
@@ -23,6 +24,9 @@ record RowsOfOtherNames(KafkaSource source, Context context, Activity activity) 
   }
 
   void withhold(Truncation truncation) throws InterruptedException {
+    if (!context.isSince06()) {
+      return;
+    }
     change(
         truncation::mayEnd,
         (id, cell) ->

@@ -59,6 +59,7 @@ final class Sweeper {
   private @Nullable SnapshotArrival inQuestion;
 
   private boolean mayFindAnEnd;
+  private boolean awaitsFinish;
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -71,6 +72,7 @@ final class Sweeper {
     this.context = context;
     this.activity = activity;
     this.gaps = gaps;
+    awaitsFinish = !context.isSince06();
     questions = new Questions(context, activity, gaps, source.group.name());
     takedowns = new StandingTakedowns(context, activity, source.group);
     reloads = new Reloads(source, context, activity, questions, takedowns);
@@ -169,6 +171,11 @@ final class Sweeper {
       boolean looks = System.nanoTime() - lookAt >= 0;
       if (mayBeAsking && (looks || work() != null)) {
         mayBeAsking = takeAnswers();
+      }
+      if (awaitsFinish && context.isSince06()) {
+        withholdRowsInQuestion();
+        awaitsFinish = false;
+        mayBeAsking = true;
       }
       mayBeAsking |= doChores();
       if (looks) {
@@ -335,6 +342,19 @@ final class Sweeper {
           event,
           "a table that is not among the source's tables was truncated. If it is one of them under a"
               + " new name, send this event again with the old name. Then discard this letter");
+    }
+  }
+
+  /** For the truncations that were asked about before an upgrade was finished. */
+  private void withholdRowsInQuestion() throws InterruptedException {
+    for (Letter letter : letters.startingWith(Questions.ON_TRUNCATIONS, PAGE)) {
+      Event event = source.reread(context, List.of(letter)).getFirst().event();
+      if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
+        try (Topics topics = source.topics(activity)) {
+          new RowsOfOtherNames(source, context, activity)
+              .withhold(Truncation.of(truncation, epochs.beganAt(), source, topics));
+        }
+      }
     }
   }
 

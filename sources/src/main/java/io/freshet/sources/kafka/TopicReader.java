@@ -10,6 +10,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
@@ -409,6 +410,12 @@ final class TopicReader {
               withheld.read(movedRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer))))),
           topics);
     }
+    if (!withheld.mayHold() && !movedRows.isEmpty()) {
+      // Nothing would hide its item, so a delete is paired only with an insert that is read by now.
+      List<Target> deleted =
+          movedRows.waiting().stream().map(each -> requireNonNull(each.target())).toList();
+      stage(movedRows.release(withheld.read(deleted)), topics);
+    }
   }
 
   private List<Reading> overdueBehindSnapshot(boolean hasNewEvents, long readUpToNanos)
@@ -441,8 +448,10 @@ final class TopicReader {
     List<Reading> halves =
         Stream.concat(movedRows.waiting().stream(), sharedKeys.waiting().stream()).toList();
     List<Reading> behind = behindSnapshot.waiting();
+    boolean mayHold = withheld.mayHold();
     List<Reading> due =
         behind.stream()
+            .filter(_ -> mayHold)
             .filter(each ->
                 behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
             .toList();
@@ -454,7 +463,9 @@ final class TopicReader {
     if (Sweep.mayHide(context, source.group)) {
       tellOfWaitingDeletes(Stream.concat(movedRows.waiting().stream(), behind.stream()).toList());
     }
-    return due.size() == behind.size() && sharedKeys.waiting().isEmpty();
+    return due.size() == behind.size()
+        && sharedKeys.waiting().isEmpty()
+        && (mayHold || movedRows.firstOverflown().isEmpty());
   }
 
   /** The sweeper takes a withheld change for staged, so it must know which of them end a row. */

@@ -8,6 +8,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -203,6 +204,19 @@ class KafkaTruncationTest extends KafkaFixture {
         .forEach(id -> rig.expect(id, "catalog", areOneTable ? "withdrawn" : "{}"));
     rig.expectState("events", "running", "");
     assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void truncationOnlyAsksBeforeAnUpgradeIsFinished() {
+    rig = new Rig(yaml(CATALOG), folder);
+    rig.level = Release.LEVEL_06 - 1;
+    rig.start();
+    event("c", "videos", "first");
+    event("c", "films", "other");
+    truncate("videos");
+
+    assertThat(shown("first", "other")).containsExactly("withdrawn", "{}");
+    assertThat(rig.letters("events")).hasSize(1);
   }
 
   @Test
