@@ -33,13 +33,15 @@ final class ChildEvents {
     return keyOf(columns.valueStream());
   }
 
-  /** The key that its row would have under other columns; null if the event does not show them. */
-  static @Nullable ItemId keyOf(KafkaEvent event, List<String> names) {
+  /** The key that its row would have in another shape; null if the event does not show that. */
+  static @Nullable ItemId keyOf(KafkaEvent event, KeyShape own, KeyShape other) {
     try {
-      List<JsonNode> values =
-          event.isTombstone() || event.flaw() != null
-              ? null
-              : new Envelope(event.parse()).oldValuesOf(names);
+      List<JsonNode> values = null;
+      if (own.columns().equals(other.columns())) {
+        values = own.respelled(RecordKeys.columns(event.key()).valueStream().toList(), other);
+      } else if (!event.isTombstone() && event.flaw() == null) {
+        values = new Envelope(event.parse()).oldValuesOf(other.columns());
+      }
       return values == null ? null : keyOf(values.stream());
     } catch (InvalidInputException e) {
       // It becomes a dead letter, and is looked at again in a replay.

@@ -179,14 +179,14 @@ final class ChildKeys {
 
   private int indexOf(ReadEvent read) throws InterruptedException {
     KafkaEvent event = read.event();
-    List<String> columns = List.copyOf(RecordKeys.columns(event.key()).propertyNames());
+    KeyShape key = KeyShape.of(event.key());
     int table =
-        source.tables.size() > 1 && !columns.contains(TABLE_IN_KEY) ? read.inStream().table() : 0;
+        source.tables.size() > 1 && !key.columns().contains(TABLE_IN_KEY) ? read.inStream().table() : 0;
     String owner = Collections.frequency(topics, event.topic()) > 1 ? source.name : "";
     ChildTables.Table own =
         new ChildTables.Table(
             new ChildTables.Name(owner, event.topic(), table),
-            columns,
+            key,
             read.inStream().sourceMillis());
     if (known.indexOf(own) < 0) {
       known =
@@ -212,9 +212,9 @@ final class ChildKeys {
           && !other.columns().isEmpty()
           && (i == 0 || hasAPast(event) || isRetired(other) || other.name().equals(own.name()))) {
         ItemId key =
-            other.columns().equals(own.columns())
+            other.key().equals(own.key())
                 ? plain
-                : ChildEvents.keyOf(event.event(), other.columns());
+                : ChildEvents.keyOf(event.event(), own.key(), other.key());
         if (key != null) {
           others.put(i, ChildTables.keyOf(key, i));
         }

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The tables that have filled a group of children, each with the columns of its key, as the control
+ * The tables that have filled a group of children, each with the shape of its key, as the control
  * group keeps them. A table's place in the list is part of its children's keys, so it only grows.
  * The first has the plain keys of release 0.5.0.
  */
@@ -33,7 +33,11 @@ record ChildTables(List<Table> tables) {
   /**
    * @param sinceMillis the database's time of its first event
    */
-  record Table(Name name, List<String> columns, long sinceMillis) {}
+  record Table(Name name, KeyShape key, long sinceMillis) {
+    List<String> columns() {
+      return key.columns();
+    }
+  }
 
   static Stored<ChildTables> stored(Context context, int group) {
     return new Stored<>(context.metadata(), "sources/child-tables/" + group, ChildTables.class);
@@ -56,19 +60,19 @@ record ChildTables(List<Table> tables) {
     Table table = tables.get(index);
     return table.name().equals(Name.ANY)
         ? new Table(
-            Name.ANY, Iterables.find(tables, each -> each.name().equals(own.name())).columns(), 0)
+            Name.ANY, Iterables.find(tables, each -> each.name().equals(own.name())).key(), 0)
         : table;
   }
 
   /** Negative if it is not listed. */
   int indexOf(Table table) {
     return Iterables.indexOf(
-        tables, each -> each.name().equals(table.name()) && each.columns().equals(table.columns()));
+        tables, each -> each.name().equals(table.name()) && each.key().equals(table.key()));
   }
 
   /** The table may have had another key, so a change that finds no row may be of one under that. */
   ChildTables withUnknownKeyOf(Name name) {
-    return with(new Table(name, List.of(), 0), true);
+    return with(new Table(name, KeyShape.NONE, 0), true);
   }
 
   /**
@@ -80,7 +84,7 @@ record ChildTables(List<Table> tables) {
     }
     List<Table> all = new ArrayList<>(tables);
     if (all.isEmpty() && !isAlone) {
-      all.add(new Table(Name.ANY, table.columns(), 0));
+      all.add(new Table(Name.ANY, table.key(), 0));
     }
     all.add(table);
     return new ChildTables(all);

@@ -17,13 +17,16 @@ import io.freshet.sources.support.Context;
 import io.freshet.staging.rules.LogOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import tools.jackson.databind.JsonNode;
 
 /**
  * If the id is outside a table's key and PostgreSQL logs no old rows, neither a delete nor an
@@ -59,10 +62,12 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     if (strangers.isEmpty() && !mayTakeAFreedId && !mayHaveHalfOfAnUpdate(readings)) {
       return readings;
     }
-    Map<String, ItemId> ids = find(open, new HashSet<>());
+    Set<String> rekeyed = new HashSet<>();
+    Map<String, ItemId> ids = find(open, new HashSet<>(), rekeyed);
     for (Reading stranger : strangers) {
       if (!ids.containsKey(stranger.event().position())) {
-        noteUnknown(stranger, requireNonNull(rows.get(stranger.target())), topics, sweeper);
+        noteUnknown(
+            stranger, requireNonNull(rows.get(stranger.target())), rekeyed, topics, sweeper);
       }
     }
     List<Reading> passed = new ArrayList<>(readings.size());
@@ -139,14 +144,14 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
         || cell.isWithdrawn();
   }
 
-  private void noteUnknown(Reading update, Row row, Topics topics, Sweeper sweeper)
+  private void noteUnknown(Reading update, Row row, Set<String> rekeyed, Topics topics, Sweeper sweeper)
       throws InterruptedException {
     KafkaEvent event = ((ReadEvent) update.event()).event();
     boolean wasRefused = row.isDeleted() && source.group.id() != context.configuration().owner();
     if (wasRefused || !lacksRow(row.cell(source.group.id()))) {
       return;
     }
-    if (topics.hasDropped(new TopicPartition(event.topic(), event.partition()))) {
+    if (rekeyed.contains(event.position()) || topics.hasDropped(new TopicPartition(event.topic(), event.partition()))) {
       reportLoss(event);
     } else if (topics.isCompacted(event.topic()) && !event.followsAHole()) {
       sweeper.callFor();
@@ -170,31 +175,50 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
    * By the events' positions. It costs one reading of their topics.
    *
    * @param whole takes the positions of those whose rows the topic shows from their start
+   * @param rekeyed takes the positions of those whose tables had keys of another shape before
    */
-  Map<String, ItemId> find(List<Reading> readings, Set<String> whole) throws InterruptedException {
-    Map<ByteBuffer, List<ReadEvent>> byKey = new HashMap<>();
+  Map<String, ItemId> find(List<Reading> readings, Set<String> whole, Set<String> rekeyed)
+      throws InterruptedException {
+    Map<Map<String, String>, List<ReadEvent>> byKey = new HashMap<>();
+    IdentityHashMap<ReadEvent, KeyShape> shapes = new IdentityHashMap<>();
     Set<String> names = new HashSet<>();
     for (Reading reading : readings) {
       if (concerns(reading) && reading.event() instanceof ReadEvent read) {
-        byKey.computeIfAbsent(keyOf(read.event()), _ -> new ArrayList<>()).add(read);
+        byKey.computeIfAbsent(columnsOf(read.event()), _ -> new ArrayList<>()).add(read);
+        shapes.put(read, KeyShape.of(read.event().key()));
         names.add(read.event().topic());
       }
     }
+    record Run(long stream, int table, KeyShape key) {}
+    Map<Run, ReadEvent> firsts = new HashMap<>();
+    Set<KeyShape> asked = new HashSet<>(shapes.values());
     Map<String, Reading> last = new HashMap<>();
     try (TopicScan topics = new TopicScan(source, activity.secrets())) {
       topics.read(
           topics.oldest(
               topics.partitions().stream().filter(each -> names.contains(each.topic())).toList()),
           event -> {
-            List<ReadEvent> asking = byKey.getOrDefault(keyOf(event), List.of());
-            Reading found = asking.isEmpty() ? null : source.reader.read(event);
+            List<ReadEvent> asking = byKey.getOrDefault(columnsOf(event), List.of());
+            KeyShape shape = KeyShape.of(event.key());
+            if (asking.isEmpty() && asked.size() == 1 && asked.contains(shape)) {
+              return;
+            }
+            Reading found = source.reader.read(event);
+            ReadEvent read = (ReadEvent) found.event();
+            if (found.target() != null) {
+              firsts.putIfAbsent(
+                  new Run(read.inStream().stream(), read.inStream().table(), shape), read);
+            }
             for (ReadEvent later : asking) {
-              if (found != null
-                  && (has(found, Trait.CREATION) || has(found, Trait.OF_SNAPSHOT))
-                  && precedes(found.event(), later)) {
+              // Only their schemas may tell the keys of two tables apart.
+              if (!precedes(read, later)
+                  || (!areOfOneTable(read, later) && !keyOf(event).equals(keyOf(later.event())))) {
+                continue;
+              }
+              if (has(found, Trait.CREATION) || has(found, Trait.OF_SNAPSHOT)) {
                 whole.add(later.position());
               }
-              if (found != null && found.target() != null && precedes(found.event(), later)) {
+              if (found.target() != null) {
                 last.merge(
                     later.position(),
                     found,
@@ -203,7 +227,28 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
             }
           });
     }
+    shapes.forEach((later, shape) -> firsts.forEach((run, first) -> {
+      if (!run.key().equals(shape) && areOfOneTable(first, later) && precedes(first, later)) {
+        rekeyed.add(later.position());
+      }
+    }));
     return Maps.transformValues(last, reading -> requireNonNull(reading.target()).id());
+  }
+
+  private static boolean areOfOneTable(ReadEvent one, ReadEvent other) {
+    return one.inStream().table() == other.inStream().table();
+  }
+
+  /** They outlast a change of the key's schema or encoding. Any other key stands for itself. */
+  private static Map<String, String> columnsOf(KafkaEvent event) {
+    JsonNode key = RecordKeys.columns(event.key());
+    if (key.isEmpty() || !key.isObject()) {
+      return Map.of("", Arrays.toString(event.key()));
+    }
+    Map<String, String> columns = new HashMap<>();
+    key.forEachEntry(
+        (name, value) -> columns.put(name, value.isString() ? value.asString() : value.toString()));
+    return columns;
   }
 
   /** A key moves to another partition when its topic grows. */

@@ -30,7 +30,7 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
       List<Reading> deletes = source.reread(context, page);
       FormerIds formerIds = new FormerIds(source, context, activity);
       Set<String> whole = new HashSet<>();
-      Map<String, ItemId> ids = formerIds.find(deletes, whole);
+      Map<String, ItemId> ids = formerIds.find(deletes, whole, new HashSet<>());
       Sink sink = new Sink(context, Origin.live(activity.name()), activity);
       for (Reading delete : deletes) {
         ItemId id = ids.get(delete.event().position());

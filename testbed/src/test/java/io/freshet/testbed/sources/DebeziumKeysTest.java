@@ -163,6 +163,56 @@ class DebeziumKeysTest extends KafkaFixture {
     assertThat(rig.gaps()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"u", "d"})
+  void formerIdIsFoundAfterTheKeyIsWidened(String op) throws InterruptedException {
+    start(BY_SLUG);
+    post(event(0, "c", typedKey("'type':'int32'", 1), "'slug':'a','title':'one'"));
+    table = "films";
+    post(event(0, "c", typedKey("'type':'int16'", 1), "'slug':'other','title':'two'"));
+    table = "videos";
+    settle();
+    post(event(0, op, typedKey("'type':'int64'", 1), op.equals("u") ? "'slug':'c'" : "'slug':''"));
+    settle();
+
+    assertThat(Stream.of("a", "other").map(id -> rig.shown(id, "catalog")))
+        .containsExactly("deleted", "{'title':'two'}");
+    assertThat(rig.gaps()).isEmpty();
+  }
+
+  @Test
+  void newIdUnderOtherKeyColumnsIsAGap() throws InterruptedException {
+    start(BY_SLUG);
+    post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));
+    settle();
+    post(event(0, "u", "{'number':1}", "'slug':'c','title':'one'"));
+    settle();
+
+    assertThat(rig.gaps()).anyMatch(gap -> gap.kind() == Doubt.LOSS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MicroTimestamp, 1000, true", "Unheard, 7, false"})
+  void childrenAreFoundAfterTheirKeysTimeGetsAnotherUnitOrAreAGap(
+      String type, long factor, boolean areFound) throws InterruptedException {
+    String time = "'type':'int64','name':'io.debezium.time.%s'";
+    start(CHILDREN);
+    post(event(0, "c", typedKey(time.formatted("Timestamp"), 1), "'video':'a','tags':'de'"));
+    post(event(0, "c", typedKey(time.formatted("Timestamp"), 1000), "'video':'a','tags':'fr'"));
+    settle();
+    post(event(0, "d", typedKey(time.formatted(type), factor), "'video':'a'"));
+    post(event(0, "u", typedKey(time.formatted(type), 1000 * factor), "'video':'a','tags':'it'"));
+    settle();
+
+    assertThat(rig.gaps().isEmpty()).isEqualTo(areFound);
+    assertThat(rig.shown("a", "tags").equals("{'tags':['it']}")).isEqualTo(areFound);
+  }
+
+  private static String typedKey(String type, long value) {
+    return "{'schema':{'type':'struct','fields':[{%s,'field':'pk'}]},'payload':{'pk':%d}}"
+        .formatted(type, value);
+  }
+
   @Test
   void changedKeyThatLacksTheIdKeepsTheOtherGroups() {
     start(BY_SLUG);
