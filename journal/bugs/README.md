@@ -125,6 +125,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [lossy-mariadb-failover-opens-no-gap](lossy-mariadb-failover-opens-no-gap.md) | A failover of MariaDB that had lost a transaction opened no gap, so a taken-down item was served unmarked. |
 | 1 | [lost-tail-drops-later-deletes](lost-tail-drops-later-deletes.md) | After a broker had lost the end of a partition, deletes at the offsets that it used again were dropped in silence. Release 0.3.0 did not have this. |
 | 1 | [marks-stall-shard](marks-stall-shard.md) | One legal text with a long run of combining marks stopped its shard's index for minutes, takedowns included. |
+| 1 | [mixed-cluster-serves-held-delete](mixed-cluster-serves-held-delete.md) | During an upgrade from 0.5.0, an item stayed served for up to five minutes after Debezium's delete, with no mark. |
 | 1 | [move-of-reused-id-drops-other-groups](move-of-reused-id-drops-other-groups.md) | An item whose id had been used before lost its other groups in a move, if the insert was read first. |
 | 1 | [moved-child-stays-with-former-item](moved-child-stays-with-former-item.md) | After a crash, a child that had moved was on both items. |
 | 1 | [moved-slot-after-crash](moved-slot-after-crash.md) | A slot that was advanced while Freshet was down, after a crash or a full stop, was not noticed, and the skipped changes were lost. |
@@ -528,6 +529,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [protobuf-list-of-entries-loses-values](protobuf-list-of-entries-loses-values.md) | A Protobuf list of messages whose name ends in `Entry` lost all but the last value of each key. |
+| 2 | [protobuf-new-branch-lifts-takedown](protobuf-new-branch-lifts-takedown.md) | An event with a new branch of a Protobuf `oneof` lifted a takedown, where the same JSON was a dead letter. |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` could delete a living item. |
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
@@ -598,6 +600,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [retried-rollback-undoes-itself](retried-rollback-undoes-itself.md) | A rollback that timed out asked to be sent again, and the second one put the bad configuration back. |
 | 2 | [returning-source-opens-no-gap](returning-source-opens-no-gap.md) | A PostgreSQL source that was removed and brought back opened no gap, so items that were deleted meanwhile were served until its sweep. |
 | 2 | [retyped-field-opens-key-filter](retyped-field-opens-key-filter.md) | After a timestamp became a keyword, a key's `now` was compared as text. |
+| 2 | [retyped-key-doubles-children](retyped-key-doubles-children.md) | After a time in a child table's key got more digits, deleted children stayed and updated ones doubled. |
 | 2 | [reused-id-owes-unfit-id-for-ever](reused-id-owes-unfit-id-for-ever.md) | If a deleted id was used again, and another table's id column could not hold it, that group stayed pending and the source `retrying`. |
 | 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
 | 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
@@ -712,6 +715,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [waiting-row-turns-read-events-into-a-gap](waiting-row-turns-read-events-into-a-gap.md) | One row that waited behind a snapshot stopped all commits of offsets, and retention then made a false gap. |
 | 2 | [waiting-searches-exhaust-heap](waiting-searches-exhaust-heap.md) | A few hundred waiting requests of 14 kB killed a node with a heap of 1 GB. |
 | 2 | [waits-for-drained-peer](waits-for-drained-peer.md) | A node that rebooted after a peer had been drained in its absence waited for that peer for ever. |
+| 2 | [way-back-keeps-holds](way-back-keeps-holds.md) | Rows that 0.6.0 withheld for a truncation stayed pending for good after going back to 0.5.0. |
+| 2 | [widened-key-leaves-old-id-served](widened-key-leaves-old-id-served.md) | After a key column went from `int` to `bigint`, an update of an id outside the key left the old item served, and a delete closed searches. |
 | 2 | [withdrawal-from-removed-group-stops-replicas](withdrawal-from-removed-group-stops-replicas.md) | A withdrawal with a place, for a group that had just been removed, was a log entry that every replica would throw on. |
 | 2 | [withdrawn-input-empties-vector](withdrawn-input-empties-vector.md) | An input that a withdrawal kept for a classifier emptied the item's vector for good. |
 | 2 | [withdrawn-link-served-after-pardon](withdrawn-link-served-after-pardon.md) | A link that a withdrawal had kept for a ban's sake was served after the ban had ended. |

@@ -181,13 +181,13 @@ final class ChildKeys {
     KafkaEvent event = read.event();
     KeyShape key = KeyShape.of(event.key());
     int table =
-        source.tables.size() > 1 && !key.columns().contains(TABLE_IN_KEY) ? read.inStream().table() : 0;
+        source.tables.size() > 1 && !key.columns().contains(TABLE_IN_KEY)
+            ? read.inStream().table()
+            : 0;
     String owner = Collections.frequency(topics, event.topic()) > 1 ? source.name : "";
     ChildTables.Table own =
         new ChildTables.Table(
-            new ChildTables.Name(owner, event.topic(), table),
-            key,
-            read.inStream().sourceMillis());
+            new ChildTables.Name(owner, event.topic(), table), key, read.inStream().sourceMillis());
     if (known.indexOf(own) < 0) {
       known =
           ChildTables.stored(context, source.group.id())

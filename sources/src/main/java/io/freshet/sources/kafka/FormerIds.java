@@ -144,14 +144,16 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
         || cell.isWithdrawn();
   }
 
-  private void noteUnknown(Reading update, Row row, Set<String> rekeyed, Topics topics, Sweeper sweeper)
+  private void noteUnknown(
+      Reading update, Row row, Set<String> rekeyed, Topics topics, Sweeper sweeper)
       throws InterruptedException {
     KafkaEvent event = ((ReadEvent) update.event()).event();
     boolean wasRefused = row.isDeleted() && source.group.id() != context.configuration().owner();
     if (wasRefused || !lacksRow(row.cell(source.group.id()))) {
       return;
     }
-    if (rekeyed.contains(event.position()) || topics.hasDropped(new TopicPartition(event.topic(), event.partition()))) {
+    if (rekeyed.contains(event.position())
+        || topics.hasDropped(new TopicPartition(event.topic(), event.partition()))) {
       reportLoss(event);
     } else if (topics.isCompacted(event.topic()) && !event.followsAHole()) {
       sweeper.callFor();
@@ -227,11 +229,12 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
             }
           });
     }
-    shapes.forEach((later, shape) -> firsts.forEach((run, first) -> {
-      if (!run.key().equals(shape) && areOfOneTable(first, later) && precedes(first, later)) {
-        rekeyed.add(later.position());
-      }
-    }));
+    shapes.forEach((later, shape) ->
+        firsts.forEach((run, first) -> {
+          if (!run.key().equals(shape) && areOfOneTable(first, later) && precedes(first, later)) {
+            rekeyed.add(later.position());
+          }
+        }));
     return Maps.transformValues(last, reading -> requireNonNull(reading.target()).id());
   }
 
