@@ -9,6 +9,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
 | 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. | [Case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py) |
+| 2 | [early-value-drops-late-expiry](early-value-drops-late-expiry.md) | If a life's value and its delete both come before its owner's row, that life's later expiry does not bind the next item. Late lines of children also still depend on their order. | [Case](../../testbed/open-bugs/core/early-value-drops-late-expiry/show.py) |
+| 2 | [twice-reused-id-loses-table-row](twice-reused-id-loses-table-row.md) | If an id is used again twice before its row of PostgreSQL is read, the last item lacks a group with a link or a time of `serve` until the audit, so a ban misses it. | [Case](../../testbed/open-bugs/connectors/twice-reused-id-loses-table-row/show.py) |
+| 2 | [harmless-late-link-stays](harmless-late-link-stays.md) | With two hops, an earlier item's link to a harmless parent stays if that has no second parent, so a later ban of it hides the new item. | [Case](../../testbed/open-bugs/core/harmless-late-link-stays/show.py) |
 
 ## Limits
 
@@ -631,6 +634,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [serve-stale-reveals-without-yes](serve-stale-reveals-without-yes.md) | `serve_stale` on the group of a `serve` time revealed items, and the plan counted none. |
 | 2 | [shrunk-item-stays-hidden](shrunk-item-stays-hidden.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, until its parent or its link changed. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
+| 2 | [skipped-life-lifts-inherited-ban](skipped-life-lifts-inherited-ban.md) | An early child of a life that was then skipped lifted the ban of an earlier life's child. No release had this. |
 | 2 | [slow-clock-holds-the-time-unmarked](slow-clock-holds-the-time-unmarked.md) | With `serve`, one slow clock and another node down, the cluster's time stood still. Expired items were served, and no reply said `lagging`. |
 | 2 | [slow-read-brings-revoked-key-back](slow-read-brings-revoked-key-back.md) | A node that had confirmed a revocation accepted the key again when an older read of the keys ended after it. |
 | 2 | [slow-search-never-answers](slow-search-never-answers.md) | A slow search whose page was over 128 KiB started over until its timeout, while writes went on. |

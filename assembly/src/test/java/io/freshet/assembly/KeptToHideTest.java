@@ -479,6 +479,20 @@ class KeptToHideTest {
   }
 
   @Test
+  void earlyChildOfASkippedLifeLiftsNoBan() {
+    JudgedItem item = new JudgedItem(CREDITED);
+    item.put("creator", true);
+    item.write(inLife(1, new Change.Put(ID, 0, item.nextVersion(), Fields.of("rye"))));
+    item.write(inLife(1, credit(item, "2", "it", Extent.SOME)));
+    item.settle();
+    item.write(inLife(2, credit(item, "1", null, Extent.SOME)));
+    item.write(inLife(3, new Change.Put(ID, 0, item.nextVersion(), Fields.of("spelt"))));
+    item.settle();
+
+    assertThat(item.isVisible()).isFalse();
+  }
+
+  @Test
   void lateMoveOfAKeptLinkIsFollowed() {
     JudgedItem item = timed(PAST, PAST);
     delete(item);

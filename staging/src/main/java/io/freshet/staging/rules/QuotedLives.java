@@ -100,7 +100,11 @@ record QuotedLives(Step step) {
       return decision;
     }
     Cell stored = row.cell(cell.group());
-    row = isSince06() && isFirst && cell.version() != null ? followingEmptied(row, stored) : row;
+    // An edit takes over what still hides, and so empties no such link.
+    boolean isWhole = change.stated() instanceof Change.Valued && !lives().holdsChildren(cell);
+    if (isSince06() && isFirst && isWhole && cell.version() != null) {
+      row = followingEmptied(row, stored);
+    }
     Lives after = new Lives(step.on(row));
     Outcome outcome = after.isOfNextItem(stored) ? Outcome.APPLIED : decision.outcome();
     Version version =
