@@ -104,6 +104,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update was undone by its history row. |
 | 1 | [history-row-undoes-takedown-on-mariadb](history-row-undoes-takedown-on-mariadb.md) | In a system-versioned table of MariaDB, an update was undone by its history row. |
 | 1 | [hung-disk-keeps-leading](hung-disk-keeps-leading.md) | A leader whose disk hung kept its leadership and refused every write, while `status` said healthy. |
+| 1 | [import-lifts-takedown-repeated-before-finish](import-lifts-takedown-repeated-before-finish.md) | A complete import lifted a takedown that was repeated after its fence, if an upgrade was finished between the two. No release had this. |
 | 1 | [import-without-column-lifts-takedown](import-without-column-lifts-takedown.md) | An import whose file lacked a column cleared that field, lifted takedowns, and exited 0. |
 | 1 | [inferred-absence-lifts-ban](inferred-absence-lifts-ban.md) | A lookup's "not found", or a truncation, for the group with the link lifted the creator's ban. |
 | 1 | [kafka-delete-at-stored-version-dropped](kafka-delete-at-stored-version-dropped.md) | A Kafka delete that named the stored version was dropped in silence. |

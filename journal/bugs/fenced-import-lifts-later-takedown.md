@@ -25,4 +25,4 @@ Deleting the guard altogether was weighed and not built. A plain topic's repeate
 
 ## The cost
 
-A correction whose fence is older than a snapshot that repeats the wrong value now conflicts. Until `upgrade finish` an import lifts no takedown, and repeats from before the finish have no date, so take the fence after it.
+A correction whose fence is older than a snapshot that repeats the wrong value now conflicts. Until `upgrade finish` an import lifts no takedown. See also [its regression](import-lifts-takedown-repeated-before-finish.md).

@@ -8,12 +8,14 @@ import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Proof;
+import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -291,32 +293,38 @@ public final class Sources implements AutoCloseable {
   }
 
   /**
-   * The ids of those changes whose groups keep their items hidden now, and which no fence may
-   * reveal. Only a database's log dates a takedown that is repeated.
+   * The ids of those rows whose groups keep their items hidden now, and which their fences may not
+   * reveal. Only a database's log shows that a takedown was repeated. Before an upgrade's finish
+   * that changed its cell, and not its value's date.
    *
    * @param withGaps the groups that may have lost a pardon
    */
   public CompletableFuture<Set<ItemId>> hiddenAmong(
-      Configuration configuration, List<Change> changes, Set<Integer> withGaps) {
-    return changes.isEmpty()
+      Configuration configuration, List<Change.Found> rows, Set<Integer> withGaps) {
+    return rows.isEmpty()
         ? completedFuture(Set.of())
         : inBackground(() -> {
+          Context context = deployed().context;
+          Map<Target, Row> stored =
+              Target.read(
+                  context,
+                  rows.stream().map(Target::of).toList(),
+                  cell -> Sweep.withJudgedFieldsOnly(configuration, cell));
           Set<ItemId> hidden = new HashSet<>();
-          Set<Integer> inDoubt = deployed().context.isSince06() ? withGaps : Set.of();
-          Target.read(
-                  deployed().context,
-                  changes.stream().map(Target::of).toList(),
-                  cell -> Sweep.withJudgedFieldsOnly(configuration, cell))
-              .forEach((target, row) -> {
-                boolean mayLackPardon =
-                    inDoubt.contains(target.group())
-                        && row.cell(target.group()).marks().lineage().isLogged();
-                if (!mayLackPardon
-                    && Sweep.keepsHidden(
-                        configuration, requireNonNull(configuration.group(target.group())), row)) {
-                  hidden.add(target.id());
-                }
-              });
+          for (Change.Found found : rows) {
+            Row row = requireNonNull(stored.get(Target.of(found)));
+            Cell cell = row.cell(found.group());
+            boolean mayLackPardon =
+                context.isSince06()
+                    && withGaps.contains(found.group())
+                    && cell.marks().lineage().isLogged()
+                    && cell.changedAt() <= found.readAfter();
+            if (!mayLackPardon
+                && Sweep.keepsHidden(
+                    configuration, requireNonNull(configuration.group(found.group())), row)) {
+              hidden.add(found.id());
+            }
+          }
           return hidden;
         });
   }

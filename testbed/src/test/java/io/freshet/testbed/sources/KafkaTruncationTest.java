@@ -11,6 +11,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
@@ -151,6 +152,25 @@ class KafkaTruncationTest extends KafkaFixture {
     assertThat(rig.shown("a", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("b", "catalog")).contains("mended again");
     assertThat(rig.letters("events")).isEmpty();
+  }
+
+  /** Before an upgrade's finish, such a repeat leaves the value's date as it was. */
+  @Test
+  void noImportMayLiftATakedownWhoseCellHasChangedSinceItsFence() {
+    start("group: verdict, format: debezium");
+    int verdict = rig.group("verdict");
+    ItemId id = ItemId.of("a");
+    change(0, "c", 1, "a", "'state':'taken_down','reason':null");
+    settle();
+    long before = rig.staging.fence().join().sequence(0);
+    rig.write(new Change.Seen(id, verdict));
+    long after = rig.staging.fence().join().sequence(0);
+
+    assertThat(Stream.of(before, after))
+        .map(fence -> new Change.Found(id, verdict, Version.of(1), Fields.of("ok"), fence))
+        .map(row ->
+            rig.sources.hiddenAmong(rig.node.configuration(), List.of(row), Set.of(verdict)).join())
+        .containsExactly(Set.of(id), Set.of());
   }
 
   private void truncateAt(int position) {

@@ -104,12 +104,12 @@ final class ReloadedRows implements BulkTurns.Rows {
   }
 
   /** Those that {@link #unordered} sends, unless their items are to stay hidden. */
-  static List<Change> mayOverrule(
+  static List<Change.Found> mayOverrule(
       List<ChangeBatch.Line> written, UnaryOperator<Change> meaning, UnorderedRows order) {
     return written.stream()
         .filter(line ->
             line.change != null && order.isForTheFence(meaning.apply(line.change), line.result))
-        .map(Slices::changeOf)
+        .map(line -> (Change.Found) meaning.apply(Slices.changeOf(line)).lifeless())
         .toList();
   }
 
