@@ -8,10 +8,15 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
-| 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. | [Case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py) |
 | 2 | [early-value-drops-late-expiry](early-value-drops-late-expiry.md) | If a life's value and its delete both come before its owner's row, that life's later expiry does not bind the next item. Late lines of children also still depend on their order. | [Case](../../testbed/open-bugs/core/early-value-drops-late-expiry/show.py) |
-| 2 | [twice-reused-id-loses-table-row](twice-reused-id-loses-table-row.md) | If an id is used again twice before its row of PostgreSQL is read, the last item lacks a group with a link or a time of `serve` until the audit, so a ban misses it. | [Case](../../testbed/open-bugs/connectors/twice-reused-id-loses-table-row/show.py) |
 | 2 | [harmless-late-link-stays](harmless-late-link-stays.md) | With two hops, an earlier item's link to a harmless parent stays if that has no second parent, so a later ban of it hides the new item. | [Case](../../testbed/open-bugs/core/harmless-late-link-stays/show.py) |
+| 2 | [one-full-disk-blocks-reboot-of-all](one-full-disk-blocks-reboot-of-all.md) | If all three nodes reboot while one disk has no free byte, the two sound nodes serve nothing. Nothing is lost. | [Case](../../testbed/open-bugs/core/one-full-disk-blocks-reboot-of-all/show.py) |
+| 2 | [protobuf-new-branch-lifts-takedown](protobuf-new-branch-lifts-takedown.md) | An event with a new branch of a Protobuf `oneof` lifts a takedown, where the same JSON is a dead letter. | [Case](../../testbed/open-bugs/connectors/protobuf-new-branch-lifts-takedown/show.py) |
+| 2 | [twice-reused-id-loses-table-row](twice-reused-id-loses-table-row.md) | If an id is used again twice before its row of PostgreSQL is read, the last item lacks a group with a link or a time of `serve` until the audit, so a ban misses it. | [Case](../../testbed/open-bugs/connectors/twice-reused-id-loses-table-row/show.py) |
+| 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. | [Case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py) |
+| 2 | [unreadable-truncation-is-never-carried-out](unreadable-truncation-is-never-carried-out.md) | A truncation that became a dead letter because the schema registry lacked its schema is never carried out, so its rows stay served. | [Case](../../testbed/open-bugs/connectors/unreadable-truncation-is-never-carried-out/show.py) |
+| 3 | [registry-outage-stops-known-schemas](registry-outage-stops-known-schemas.md) | A change of configuration forgets the known schemas, so the source then stops while the registry is down. Replies say so. | [Case](../../testbed/open-bugs/connectors/registry-outage-stops-known-schemas/show.py) |
+| 3 | [throttled-edit-holds-connectors-takedown](throttled-edit-holds-connectors-takedown.md) | With under 256 MiB of free disk, a connector's takedown waits behind its throttled edits until there is room. Replies say so. | [Case](../../testbed/open-bugs/connectors/throttled-edit-holds-connectors-takedown/show.py) |
 
 ## Limits
 
@@ -533,7 +538,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [protobuf-list-of-entries-loses-values](protobuf-list-of-entries-loses-values.md) | A Protobuf list of messages whose name ends in `Entry` lost all but the last value of each key. |
-| 2 | [protobuf-new-branch-lifts-takedown](protobuf-new-branch-lifts-takedown.md) | An event with a new branch of a Protobuf `oneof` lifted a takedown, where the same JSON was a dead letter. |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` could delete a living item. |
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
@@ -851,6 +855,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [old-release-restore-gets-new-groups](old-release-restore-gets-new-groups.md) | If 0.4.0 had added a point with other groups to a backup folder of 0.3.0, going back to 0.3.0 with the folder's top `groups.yaml` failed on the first `restore`, with exit 2. |
 | 3 | [older-file-with-near-column-refused](older-file-with-near-column-refused.md) | `--column state=state` was refused for an older file that had a column `date`, and the advice erased `state` in every file. |
 | 3 | [one-cut-two-answers](one-cut-two-answers.md) | A new `weight` or synonym changed unmarked answers at one cut. |
+| 3 | [oneof-of-known-branches-is-refused](oneof-of-known-branches-is-refused.md) | Sound Protobuf events became dead letters, if a branch of their `oneof` could hide. No release had this. |
 | 3 | [outage-backlog-starves-behind-edits](outage-backlog-starves-behind-edits.md) | After a deriver has answered 500 to everything for a while, the debts of that time are paid slowly as long as ordinary edits go on. |
 | 3 | [owed-parent-holds-up-others](owed-parent-holds-up-others.md) | One large creator that stayed owed kept other creators' new items hidden for up to 15 s. |
 | 3 | [parallel-writes-pass-item-limit](parallel-writes-pass-item-limit.md) | Requests in flight together took one item past its limit of size. |

@@ -87,9 +87,6 @@ final class ProtobufTranslator implements Translator {
       case OBJECT -> {
         out.writeStartObject();
         for (FieldDescriptor field : fields) {
-          if (givesWay(message, field)) {
-            continue;
-          }
           out.writeName(field.getName());
           // An empty list and none are the same bytes. Debezium sends none for "unchanged".
           if (field.isRepeated()
@@ -147,13 +144,6 @@ final class ProtobufTranslator implements Translator {
         throw new InvalidInputException(field.getName() + " holds a value of another type");
       }
     }
-  }
-
-  /** Whether another branch is set instead. A null would say that it was emptied on purpose. */
-  private static boolean givesWay(Message message, FieldDescriptor field) {
-    return field.getContainingOneof() != null
-        && message.hasOneof(field.getContainingOneof())
-        && isAbsent(message, field);
   }
 
   private static boolean isAbsent(Message message, FieldDescriptor field) {

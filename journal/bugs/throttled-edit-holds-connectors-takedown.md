@@ -1,0 +1,26 @@
+# throttled-edit-holds-connectors-takedown
+
+Status: open
+Rank: 3
+
+With under 256 MiB of free disk, a connector's takedown waits behind its throttled edits until there is room. Replies say so.
+
+## Who found it, and how it showed
+
+A tester, a model that wrote none of the code. It made 20,000 edits in PostgreSQL with 200 MiB free, and then a takedown.
+
+## The cause
+
+A connector stages its stream in order. [The fix of full disks](edits-fill-all-disks-for-good.md) throttles edits from 256 MiB, where writes used to stop at 128 MiB, so it widened this.
+
+## The fix
+
+None has been tried. The fix of full disks stays, since its bug stopped every takedown for good.
+
+## The test
+
+`testbed/open-bugs/connectors/throttled-edit-holds-connectors-takedown`, which is expected to fail.
+
+## The cost
+
+None yet.
