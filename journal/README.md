@@ -188,4 +188,5 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The last run of the known cases](last-cases.md) | Are the faults of earlier releases still mended? |
 | [Ages by two clocks](ages-by-two-clocks.md) | How does a node notice that its machine was suspended? |
 | [The manual's check](manual-check.md) | Where did a model that was new to the project stumble? |
+| [What the fixes of 0.6.0 cost](cost-of-0.6.0.md) | How much slower than 0.5.0 is it? |
 | [Flaky tests](flaky-tests.md) | Which tests failed by chance, and why? |

@@ -91,7 +91,11 @@ These checks were changed with the fixes, and models that wrote no fix read them
 - `DebeziumTrial` was judged **looser**, twice. It has since been [rewritten](real-debezium.md#the-stricter-trial).
 - The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once.
 - The API tests' `Caller.write` was judged **weaker**: it resends, without a bound, every line that was throttled because the index was catching up.
-- Nobody has checked these: `SourceGapsTest` lets a reload end the doubt of a failover, three assertions of `KafkaReloadTest` expect a question's gap, and `CompactedTopicTest` expects a withdrawal.
+- `CompactedTopicTest` is stricter than in 0.5.0, but **looser** than at `f84d2de1`: a compacted delete that cannot be traced now names the source, where it closed searches.
+- `TracedUse` has a **looser** workload: it updates its refused rows once more. The bug that this avoided is fixed, and the update has yet to be removed.
+- `SameRankingTest` is **looser** in its set-up, which may resend after `unavailable`. One case of `KeptToHideTest` is narrower, and the class is stricter.
+- `kill-builder` no longer proves that a load was under way.
+- As strict: `SourceGapsTest`, `KafkaReloadTest`, `TwoCopiesTest`, `RollingUpgradeTest`, `AuditTest`, `StaleRepliesTest`, `SystemRuntimeTest` and the checker of `freshet faults`.
 
 ## A check that is looser than in 0.3.0
 
@@ -119,11 +123,19 @@ large messages or TLS through a node that carries an assembler's.
 - While 256 parents spread, `ParentSpreader.openLiveParents` takes a parent that a bulk job announced for a live one.
 - On saturated cores, `all-at-once` twice went on with its bulk job while live changes fell 39 s or more behind.
 
-## Untried ideas for open bugs, and later leads
+## Later leads
 
-All come from reading.
+These come from reading, unless they say that they were seen.
 
-| For | Idea |
+| Area | Lead |
 |---|---|
 | Snapshots | If a signal is the first change that PostgreSQL's connector streams, its blocking snapshot looks like a start, and closes searches until it is swept (seen) |
 | Suggestions | Each shard sends four spellings, so the best of all may be missed |
+| Faults | After a clean failover of PostgreSQL amid other faults, the source was not seen running for three minutes (seen once) |
+| Full disks | With about 105 MiB free, a parent's ban hides its items, but its token does not complete (seen). Revoking a key may fail while the control group's disks are full. `LogCleaner` seems to move damaged records unchecked |
+| Children | Late lines of children depended on their order in 37 of about 1,900 shuffles. A child's key that changes its numeric scale, or gains a time zone, doubles children until a snapshot, in marked replies (both seen) |
+| Encodings | An event of a known schema waits for the registry if an unknown one follows it in the same poll (seen once). An unset `optional` field, or Avro's null, beside its successor empties the field |
+| Compaction | A compacted topic with `life` only in the owner's source is accepted, and later closes searches (seen once) |
+| MariaDB | A plain table that uses the year 2038 for "never" gets a dead letter when only that column changes. Replaying a versioned table's dead-lettered delete revives the row (each seen once) |
+| Credentials | A host that is not ASCII gets a broken name, and `fe80::1%eth0` an unexpected error (both seen) |
+| The simulator | Seed 1180981 of `old-disk` failed in 0.5.0 because `LateDeletes` takes a duplicate for a later write. A change that dated duplicates by their first copy excused more, and was dropped |
