@@ -21,4 +21,9 @@ The newer build's third turn took 365 s, where all others took about 180 s. Whic
 | | Acknowledgement p99 in the next 5 s, in ms | 4,923; 4,106; 3,604 | 285; 442; 229 | 14 |
 | | Queries that failed in those 5 s, of 500 | 228; 322; 334 | 282; 185; 245 | 1.3 |
 
-Both builds are still merging in the 5 s after the load, and freshness reached 4.1 to 7.6 s in both. The newer one also holds writes back then. Why was not traced, and neither was the CPU of a change.
+In the 5 s after the load, freshness reached 4.1 to 7.6 s in both. The newer one also holds writes back then. Why was not traced, and neither was the CPU of a change.
+
+## At `0c1a4c68`
+
+[The manual](../docs/performance.md#against-release-050) has these runs. Bulk rows came to 0.60 of 0.5.0's, changes to 0.78, searches to 0.99 and the first load to 0.89.
+Just after the load, acknowledgements had a p99 of 1.9, 2.1 and 1.4 s, against 0.9, 0.5 and 0.5 s. No turn took over 191 s.

@@ -708,6 +708,7 @@ It is not whole, and little of it ran on the final code. Models that wrote no fi
 | A recorder with its own checker, 11 runs on 1 to 8 nodes, 130 faults | `34df1c4d` | No lost write and no new wrong answer in 1.9 million lines. The checker caught 23 of 23 planted errors. Four bugs of full disks were found beside it. Three runs failed through the harness |
 | The same, one run of 9 minutes | `0c1a4c68` | **Failed**: nine reads and one resend on full disks. Its runner, and then another model, found the checker wrong: a takedown or delete may pass throttled lines. The checker was not mended, nor the run repeated |
 | All 383 known cases | `351cc0d6` | 370 right, among them all 35 of rank 1, and none showed its bug. [Thirteen gave no verdict](copies-of-cases.md): adapted copies of ten were right, and three were not checked |
+| The 35 of rank 1 again | `f54681bc` | All right |
 | Rolling upgrades from 0.5.0, with connectors, kills, a way back and the finish | `34df1c4d` | Two of five passed. Two showed [a bug](bugs/mixed-cluster-serves-held-delete.md). One had two 503s, late reads while Connect was dead, and two reads of a child whose delete Debezium had skipped |
 | Two of those again | `0c1a4c68` | One passed. The other **failed** with 68 late reads, of at most 7.6 s, while Connect was killed. Neither had a wrong or failed read |
 | From 0.4.0 with a full stop, and from backups of 0.4.0 and 0.5.0 | `34df1c4d` | The backups passed. The full stop had two 503s at a load average of 200, and passed a second run |
