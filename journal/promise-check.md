@@ -714,7 +714,17 @@ It is not whole, and little of it ran on the final code. Models that wrote no fi
 | From 0.4.0 with a full stop, and from backups of 0.4.0 and 0.5.0 | `34df1c4d` | The backups passed. The full stop had two 503s at a load average of 200, and passed a second run |
 | The tutorial, with other ports | `34df1c4d` | Every command worked |
 
-The whole list of `freshet faults` was not run. Folders and backups of 0.1.0 to 0.3.0 were opened only by the test suite.
+The leading model, which did write fixes, then ran these once each on `7c3775d8`, which has the final code. Each fault had eight cores of its own, beside up to three other runs.
+
+| Run | Result |
+|---|---|
+| The five faults that had failed with seed 6127. The first four ran side by side | All passed |
+| With seed 7351: `kill-all`, `kill-majority`, `kill-shard-leader`, `random`, `upgrade` from 0.5.0, and `freeze-with-requests` with TLS and without | All passed |
+| `full-disk` | It did not start, since it was given no small disk |
+| `bench --scenario all-at-once` | Passed. The slowest change took 1.1 s, and 99.4% of searches found the least found hot item |
+| 2,000 seeds of the simulator's `random`, from 9200000 on | All kept every promise |
+
+The rest of `freshet faults` was not run, and neither was 0.5.0 on starved cores. Folders and backups of 0.1.0 to 0.3.0 were opened only by the test suite.
 
 ## What it does not show
 
