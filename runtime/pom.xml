@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.freshet</groupId>
     <artifactId>freshet</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>freshet-runtime</artifactId>
   <description>The loop, network, disk and stores that a node is given</description>

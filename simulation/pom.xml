@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.freshet</groupId>
     <artifactId>freshet</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>freshet-simulation</artifactId>
   <description>A seeded stand-in for the runtime</description>

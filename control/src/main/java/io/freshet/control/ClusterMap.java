@@ -67,6 +67,10 @@ public record ClusterMap(
     return level >= Release.LEVEL_06;
   }
 
+  public boolean isSince07() {
+    return level >= Release.LEVEL_07;
+  }
+
   /** The shards that serve, by number. A split adds one, and none is ever taken away. */
   public List<Placement> shards() {
     return sharding.serving();

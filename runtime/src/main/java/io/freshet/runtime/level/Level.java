@@ -40,6 +40,11 @@ public final class Level {
     return current >= Release.LEVEL_06;
   }
 
+  /** Whether the formats and defaults of release 0.7.0 are in force. Any thread may call. */
+  public boolean isSince07() {
+    return current >= Release.LEVEL_07;
+  }
+
   /**
    * Takes in that this node's cluster has reached a level. It stops a node that is too old for it,
    * or cannot mark its folder, and gives false then.

@@ -14,8 +14,11 @@ public record Release(String name, int oldestLevel, int newestLevel) {
   /** That of release 0.6.0. */
   public static final int LEVEL_06 = 4;
 
+  /** That of release 0.7.0. */
+  public static final int LEVEL_07 = 5;
+
   private static final int OLDEST_LEVEL = 3;
-  private static final int NEWEST_LEVEL = 4;
+  private static final int NEWEST_LEVEL = 5;
 
   public static final Release THIS =
       new Release(

@@ -120,6 +120,11 @@ public record Context(
     return level.getAsInt() >= Release.LEVEL_06;
   }
 
+  /** Whether the formats and defaults of release 0.7.0 are in force. */
+  public boolean isSince07() {
+    return level.getAsInt() >= Release.LEVEL_07;
+  }
+
   /** The origin of what a lookup says in bulk work. Release 0.5.0 would let it lose its ties. */
   public Origin fetchingInBulk(String job) {
     return isSince06() ? Origin.fetchedInBulk(job) : Origin.live(job);

@@ -24,9 +24,11 @@ public enum Edition {
   /** From release 0.5.0. */
   WITH_LIVES,
   /** From release 0.6.0. */
-  WITH_ONE_ORDER;
+  WITH_ONE_ORDER,
+  /** From release 0.7.0. */
+  WITH_RISING_CELLS;
 
-  public static final Edition CURRENT = WITH_ONE_ORDER;
+  public static final Edition CURRENT = WITH_RISING_CELLS;
 
   public boolean keepsMarks() {
     return this != WITHOUT_MARKS;
@@ -45,6 +47,11 @@ public enum Edition {
   /** Whether the rules are those of release 0.6.0, or later ones. */
   public boolean isSince06() {
     return compareTo(WITH_ONE_ORDER) >= 0;
+  }
+
+  /** Whether the rules are those of release 0.7.0, or later ones. */
+  public boolean isSince07() {
+    return compareTo(WITH_RISING_CELLS) >= 0;
   }
 
   boolean keepsInputsForRollbacks() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The versions of a shard's log entries and stored state. Reading an unknown one throws. */
 public final class ShardFormat {
   /** The newest version of the log's entries and of the store's keys. */
-  public static final int VERSION = 8;
+  public static final int VERSION = 9;
 
   /** The store of an earlier one may list debts that no row has. */
   static final int FIRST_WITH_SOUND_DEBTS = 4;
@@ -27,7 +27,8 @@ public final class ShardFormat {
   /** The store of an earlier one holds all its large values plain. */
   static final int FIRST_WITH_PACKED_VALUES = 7;
 
-  private static final ByLevel<Integer> WRITTEN = ByLevel.of(7).from(Release.LEVEL_06, VERSION);
+  private static final ByLevel<Integer> WRITTEN =
+      ByLevel.of(7).from(Release.LEVEL_06, 8).from(Release.LEVEL_07, VERSION);
 
   static final byte[] STATE_KEY = {'s'};
 
@@ -75,7 +76,8 @@ public final class ShardFormat {
       case 5 -> Edition.WITH_INPUTS_FOR_ROLLBACKS;
       case 6 -> Edition.WITH_BANS_FOR_ROLLBACKS;
       case 7 -> Edition.WITH_LIVES;
-      default -> Edition.WITH_ONE_ORDER;
+      case 8 -> Edition.WITH_ONE_ORDER;
+      default -> Edition.WITH_RISING_CELLS;
     };
   }
 
