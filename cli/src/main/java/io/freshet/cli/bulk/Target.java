@@ -63,11 +63,15 @@ record Target(
       columns.add(Column.version(lifeColumn));
     }
     List<String> canHide = texts(spec.path("can_hide"));
+    List<String> links = texts(spec.path("links"));
     spec.path("fields")
         .forEachEntry((name, type) -> {
           Column column =
               Column.field(
                   name, FieldType.valueOf(type.asString().toUpperCase(Locale.ROOT)), options);
+          if (links.contains(name)) {
+            column = column.asLink();
+          }
           List<String> listed = texts(spec.path("hide_when").path(name));
           columns.add(
               (canHide.contains(name) || !listed.isEmpty()) ? column.hidingAt(listed) : column);

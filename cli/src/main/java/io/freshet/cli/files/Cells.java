@@ -22,10 +22,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
 final class Cells {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-  /** What stands for "no value" in a column that does not hold words. */
-  private static final Set<String> NOTHING =
-      Set.of("", "null", "\\n", "na", "n/a", "#n/a", "none", "nan");
-
   private static final Pattern ISO_DAY = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Set<String> INFINITIES = Set.of("inf", "-inf", "infinity", "-infinity");
 
@@ -58,7 +54,7 @@ final class Cells {
       return type == null ? cell : ConversionTable.convert(new Document(cell), type);
     }
     String text = cell.stringValue().strip();
-    if (meansNothing(text)) {
+    if (NullMarks.isUsual(text)) {
       return null;
     }
     if (type != null && type != FieldType.JSON && isInfinity(text)) {
@@ -88,10 +84,6 @@ final class Cells {
     lists.values().forEach(WrittenLists::endSample);
   }
 
-  private static boolean meansNothing(String text) {
-    return text.length() <= 4 && NOTHING.contains(text.toLowerCase(Locale.ROOT));
-  }
-
   private static boolean isInfinity(String text) {
     return INFINITIES.contains(text.toLowerCase(Locale.ROOT));
   }
@@ -111,7 +103,7 @@ final class Cells {
     JsonNode written =
         typed
             ? ofColumn.readString(text.strip())
-            : meansNothing(text) ? null : ofColumn.read(text.strip());
+            : NullMarks.isUsual(text) ? null : ofColumn.read(text.strip());
     if (written != null) {
       return written;
     }

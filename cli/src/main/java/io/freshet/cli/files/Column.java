@@ -17,6 +17,7 @@ import tools.jackson.databind.JsonNode;
  * @param type null for a version
  * @param hiding its keywords under {@code hide_when}
  * @param canHide whether an item may be revealed if it is emptied
+ * @param holdsIds whether its values must equal those of other writers, as ids and links must
  */
 public record Column(
     String name,
@@ -24,29 +25,38 @@ public record Column(
     @Nullable FieldType type,
     boolean required,
     List<String> hiding,
-    boolean canHide) {
+    boolean canHide,
+    boolean holdsIds) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern DECORATION = Pattern.compile("[^\\p{L}\\p{N}]");
 
   public static Column id(FileOptions options) {
     return new Column(
-        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false);
+        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false, true);
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
     return new Column(
-        name, options.columns.getOrDefault(name, name), type, false, List.of(), false);
+        name, options.columns.getOrDefault(name, name), type, false, List.of(), false, false);
   }
 
   public static Column version(String header) {
-    return new Column(header, header, null, true, List.of(), false);
+    return new Column(header, header, null, true, List.of(), false, false);
   }
 
   /** The column of a field that can hide an item, by these keywords or otherwise. */
   public Column hidingAt(List<String> keywords) {
-    return new Column(name, header, type, required, keywords, true);
+    boolean hasCodes =
+        type == FieldType.KEYWORD && keywords.stream().anyMatch(DIGITS.asMatchPredicate());
+    return new Column(name, header, type, required, keywords, true, holdsIds || hasCodes);
+  }
+
+  /** The column of a field that names the parent of a linked group. */
+  public Column asLink() {
+    return new Column(name, header, type, required, hiding, canHide, true);
   }
 
   /** A file does not say how its source compared text, so a takedown counts in any spelling. */

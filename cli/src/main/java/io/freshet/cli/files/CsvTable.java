@@ -1,6 +1,7 @@
 package io.freshet.cli.files;
 
 import com.google.common.base.Splitter;
+import io.freshet.cli.files.FileOptions.Escapes;
 import io.freshet.cli.files.FileOptions.Quotes;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -34,7 +35,7 @@ final class CsvTable implements Table {
   private static final CsvMapper CSV =
       CsvMapper.builder().enable(CsvReadFeature.TRIM_SPACES).build();
 
-  private record Header(List<String> names, char delimiter, long line) {}
+  private record Header(List<String> names, char delimiter, long line, boolean quoted) {}
 
   private final TextFile file;
   private final Header header;
@@ -49,16 +50,37 @@ final class CsvTable implements Table {
 
   private @Nullable List<String> ahead;
 
-  CsvTable(TextFile file, Column id, @Nullable Quotes told) throws IOException {
+  CsvTable(TextFile file, Column id, FileOptions options) throws IOException {
     this.file = file;
-    header = findHeader(id, told);
+    header = findHeader(id, options.quotes);
+    Escapes escapes = Objects.requireNonNullElse(options.escapes, Escapes.NONE);
+    Quotes told = options.quotes != null ? options.quotes : quotesWith(escapes);
     line = header.line();
     laterHeaders = new LaterHeaders(header.names(), id);
     boolean inDoubt = told == null && header.delimiter() == '\t';
     boolean plain = told == Quotes.NONE || (inDoubt && showsPlainQuotes());
     quotesAssumed = inDoubt && !plain;
     CsvSchema schema = schema(header.delimiter());
-    parser = CSV.reader(plain ? schema.withoutQuoteChar() : schema).createParser(file.text);
+    parser =
+        CSV.reader(plain ? schema.withoutQuoteChar() : schema)
+            .createParser(
+                escapes == Escapes.NONE
+                    ? file.text
+                    : new EscapedText(file.text, escapes, header.delimiter()));
+  }
+
+  /** Databases that escape their tabs enclose no cells, and escaped quotes are in quoted cells. */
+  private @Nullable Quotes quotesWith(Escapes escapes) {
+    return switch (escapes) {
+      case NONE -> null;
+      case QUOTES -> Quotes.CSV;
+      case ALL -> isTabSeparated() && !header.quoted() ? Quotes.NONE : Quotes.CSV;
+    };
+  }
+
+  @Override
+  public boolean isTabSeparated() {
+    return header.delimiter() == '\t';
   }
 
   @Override
@@ -93,7 +115,8 @@ final class CsvTable implements Table {
               + line
               + ": the quotes do not match, so the rest of the file cannot be read ("
               + e.getOriginalMessage()
-              + "). If quotes are only text in this file, say so with --quotes none");
+              + "). If quotes are only text in this file, say so with --quotes none. If backslashes escape them, say "
+              + FileOptions.ESCAPES_ADVICE);
     }
   }
 
@@ -162,7 +185,15 @@ final class CsvTable implements Table {
     if (cells.size() < named
         || (cells.size() > width
             && !cells.subList(width, cells.size()).stream().allMatch(String::isEmpty))) {
-      return Row.bad(line, "the row has " + cells.size() + " cells, but the header has " + named);
+      return Row.bad(
+          line,
+          "the row has "
+              + cells.size()
+              + " cells, but the header has "
+              + named
+              + (cells.stream().anyMatch(cell -> cell.contains("\\"))
+                  ? "; if its backslashes begin escapes, say " + FileOptions.ESCAPES_ADVICE
+                  : ""));
     }
     @Nullable JsonNode[] nodes = new JsonNode[named];
     for (int column = 0; column < named; column++) {
@@ -211,8 +242,9 @@ final class CsvTable implements Table {
   private static Optional<Header> asHeader(String text, long lastLine, Column id) {
     return DELIMITERS
         .chars()
-        .mapToObj(
-            delimiter -> new Header(split(text, (char) delimiter), (char) delimiter, lastLine))
+        .mapToObj(delimiter ->
+            new Header(
+                split(text, (char) delimiter), (char) delimiter, lastLine, text.startsWith("\"")))
         .filter(candidate -> candidate.names().stream().filter(name -> !name.isEmpty()).count() > 1)
         .filter(candidate -> candidate.names().stream().anyMatch(id::isCalled))
         .filter(candidate -> candidate.names().stream().noneMatch(CsvTable::holdsRows))

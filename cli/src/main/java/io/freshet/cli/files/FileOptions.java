@@ -46,6 +46,20 @@ public final class FileOptions {
     NONE
   }
 
+  enum Ids {
+    PLAIN,
+    TEXT
+  }
+
+  enum Escapes {
+    NONE,
+    QUOTES,
+    ALL
+  }
+
+  static final String ESCAPES_ADVICE =
+      "--escapes all (as PostgreSQL and MySQL write text), --escapes quotes (as Spark does)";
+
   @Option(
       names = "--format",
       order = 50,
@@ -124,6 +138,27 @@ public final class FileOptions {
       description = "csv or none: says whether a quote encloses a cell, or is part of its text.")
   @Nullable Quotes quotes;
 
+  @Option(
+      names = "--ids",
+      order = 59,
+      paramLabel = "FORM",
+      description = "plain or text: says whether the id 101.0 or '101 means 101, or is spelled so.")
+  @Nullable Ids ids;
+
+  @Option(
+      names = "--null",
+      order = 60,
+      paramLabel = "TEXT",
+      description = "A cell that stands for no value, such as NULL; '' if only empty cells do.")
+  @Nullable List<String> nullMarks;
+
+  @Option(
+      names = "--escapes",
+      order = 61,
+      paramLabel = "RULE",
+      description = "all, quotes or none: says what a backslash escapes.")
+  @Nullable Escapes escapes;
+
   /** Every setting, so that a job read one way is never resumed in another. */
   @Override
   public String toString() {
@@ -136,7 +171,10 @@ public final class FileOptions {
             timeZone,
             listSeparator,
             dateDigits,
-            quotes)
+            quotes,
+            ids,
+            nullMarks,
+            escapes)
         + (listSeparatorsByField.isEmpty() ? "" : listSeparatorsByField.toString());
   }
 }

@@ -43,6 +43,10 @@ interface Table extends Closeable {
     return false;
   }
 
+  default boolean isTabSeparated() {
+    return false;
+  }
+
   /** Whether 1.234 may be taken as a fraction without further evidence. */
   default boolean impliesDecimalPoint() {
     return true;
@@ -64,7 +68,7 @@ interface Table extends Closeable {
     return switch (Objects.requireNonNullElse(options.format, byName)) {
       case PARQUET -> new ParquetTable(file, wanted);
       case JSONL -> new JsonLinesTable(new TextFile(file, options.encoding));
-      case CSV -> new CsvTable(new TextFile(file, options.encoding), id, options.quotes);
+      case CSV -> new CsvTable(new TextFile(file, options.encoding), id, options);
     };
   }
 

@@ -29,6 +29,7 @@ public final class TypedRows implements Closeable {
   private final FileOptions options;
   private final Table table;
   private final List<Column> columns;
+  private final CellText texts;
   private final Cells cells;
   private final Deque<Row> sample = new ArrayDeque<>();
   private int[] places = {};
@@ -44,6 +45,7 @@ public final class TypedRows implements Closeable {
     this.options = options;
     this.table = table;
     this.columns = columns;
+    texts = new CellText(table, options);
     cells = new Cells(table, options);
     guards =
         columns.stream()
@@ -136,6 +138,7 @@ public final class TypedRows implements Closeable {
         }
       }
     }
+    texts.endSample();
     cells.endSample();
     sample.forEach(this::convert);
   }
@@ -183,6 +186,9 @@ public final class TypedRows implements Closeable {
   private @Nullable JsonNode convert(Row raw, int column) {
     JsonNode cell =
         table.namesColumnsByRow() ? underAnySpelling(raw, column) : raw.cell(places[column]);
+    if (!table.isTyped() && places[column] != ABSENT && raw.problem() == null) {
+      cell = texts.read(cell, columns.get(column));
+    }
     if (cell == null) {
       return null;
     }

@@ -118,6 +118,8 @@ public final class Json {
         switch (e) {
           case UnexpectedEndOfInputException _ -> "it ends too early";
           case StreamConstraintsException _ -> e.getOriginalMessage().replaceAll(", from `.*`", "");
+          case JacksonException _ when e.getOriginalMessage().startsWith("Trailing token") ->
+              "a second value follows the first, where each needs a line of its own";
           default ->
               e.getOriginalMessage()
                   .replaceAll("(?s)(: enable `| \\(for | \\(not recognized| for `).*", "");

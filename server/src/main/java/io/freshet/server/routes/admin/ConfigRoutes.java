@@ -10,6 +10,7 @@ import io.freshet.assembly.Reveals;
 import io.freshet.assembly.StoredReason;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -423,6 +425,12 @@ public final class ConfigRoutes {
               .map(FieldSpec::name)
               .toList());
     }
+    writeNamed(
+        out,
+        "links",
+        group,
+        configuration.groups().stream().flatMap(any -> Stream.ofNullable(any.link())).toList());
+    writeNamed(out, "serve", group, configuration.schedule().bounds());
     if (!group.hideWhen().isEmpty()) {
       out.writeObjectPropertyStart("hide_when");
       for (FieldSpec field : group.fields()) {
@@ -433,5 +441,18 @@ public final class ConfigRoutes {
       out.writeEndObject();
     }
     out.writeEndObject();
+  }
+
+  /** Lists those of a group's fields that are among these, if there are any. */
+  private static void writeNamed(
+      JsonGenerator out, String key, GroupSpec group, List<FieldRef> named) {
+    List<String> names =
+        group.fields().stream()
+            .filter(field -> named.contains(new FieldRef(group.id(), field.id())))
+            .map(FieldSpec::name)
+            .toList();
+    if (!names.isEmpty()) {
+      out.writePOJOProperty(key, names);
+    }
   }
 }
