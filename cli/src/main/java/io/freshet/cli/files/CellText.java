@@ -25,8 +25,9 @@ final class CellText {
   @Nullable JsonNode read(@Nullable JsonNode cell, Column column) {
     String written = cell == null ? "" : cell.stringValue();
     String text = backslashes.read(written);
-    if (column.type() == FieldType.TEXT || column.type() == FieldType.KEYWORD
-        ? written.isEmpty() || marks.isMarkAmongWords(written)
+    boolean amongWords = column.type() == FieldType.TEXT || column.type() == FieldType.KEYWORD;
+    if (amongWords
+        ? (written.isEmpty() || marks.isMarkAmongWords(written))
         : marks.isMarkAmongValues(written)) {
       return null;
     }
