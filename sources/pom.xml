@@ -20,6 +20,11 @@
       <artifactId>postgresql</artifactId>
     </dependency>
     <dependency>
+      <!-- It speaks to MySQL too. It is under the LGPL, and is shipped as its own, unchanged jar. -->
+      <groupId>org.mariadb.jdbc</groupId>
+      <artifactId>mariadb-java-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
     </dependency>

@@ -167,7 +167,7 @@ public final class Server implements AutoCloseable {
                           refusalOfFirst == null
                               ? settings.cluster()
                               : settings.cluster().withConfiguration(null),
-                          Sources::validate,
+                          planned -> validate(planned, environment),
                           indexes);
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
@@ -192,6 +192,13 @@ public final class Server implements AutoCloseable {
             node.control()::uses));
     own(new HeapTrimmer(settings.data()));
     return node;
+  }
+
+  private static void validate(Configuration planned, Environment environment) {
+    Sources.validate(planned);
+    if (!environment.level().isSince07()) {
+      NewSettings.requireNoneIn(planned);
+    }
   }
 
   /** A cluster that has a configuration goes on with it, whatever this node's file says. */

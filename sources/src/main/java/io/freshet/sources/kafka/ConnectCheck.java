@@ -1,8 +1,10 @@
 package io.freshet.sources.kafka;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.capture.ConnectorSettings;
 import io.freshet.sources.resolve.HttpService;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
@@ -156,6 +158,18 @@ final class ConnectCheck {
     return requireWriters(new HttpService(address, secrets), topic).stream()
         .map(Connector::tables)
         .toList();
+  }
+
+  /** By topic, the settings of the connectors that write it, if there are any. */
+  Map<String, List<ConnectorSettings>> settingsOf(Secrets secrets, List<String> topics)
+      throws IOException {
+    List<Connector> all = connectors(new HttpService(address, secrets));
+    return Maps.toMap(
+        topics,
+        topic ->
+            writersAmong(all, topic).stream()
+                .map(writer -> new ConnectorSettings(writer.name(), writer.settings()))
+                .toList());
   }
 
   /** The writers that take a snapshot at each start. A Connect that is away shows none. */

@@ -142,6 +142,7 @@ public final class KafkaSource implements Source {
   final boolean neverReusesIds;
   final boolean isDebezium;
   final @Nullable ConnectCheck connectCheck;
+  final Upstream upstream;
   final String name;
 
   /** The most that may read its partitions at once. */
@@ -174,7 +175,9 @@ public final class KafkaSource implements Source {
         "properties",
         "schema_registry",
         "readers",
-        "connect");
+        "connect",
+        "database",
+        "unchecked");
     filled = Settings.writtenGroup(block.get("group"), ofItems);
     if (filled.many()) {
       requireChildTable(block);
@@ -204,6 +207,7 @@ public final class KafkaSource implements Source {
     reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
+    upstream = new Upstream(block, topics, tables, connectCheck);
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
     lacksLives = !OtherWritersValues.groupsExposedBy(this, configuration).isEmpty();

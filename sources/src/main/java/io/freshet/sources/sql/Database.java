@@ -1,14 +1,11 @@
 package io.freshet.sources.sql;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
-import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Secrets;
-import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -17,22 +14,17 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.util.PSQLState;
 
 /** A PostgreSQL database, and how to log in to it. It holds secrets, so it has no text form. */
 public final class Database {
-  private static final Pattern URL =
-      Pattern.compile(
-          "(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
-              + "(?<place>[^/?@]+/[^/?@]+)(?:\\?(?<options>.*))?");
+  private static final Pattern SCHEME = Pattern.compile("postgres(ql)?");
   private static final String SHAPE = "expected postgresql://host:port/database";
   private static final Duration LONGEST_CONNECT = Duration.ofSeconds(3);
   private static final Duration LONGEST_LOGIN = Duration.ofSeconds(10);
@@ -62,23 +54,17 @@ public final class Database {
     T read(ResultSet row) throws SQLException;
   }
 
-  private final String url;
-  private final Map<String, String> login = new HashMap<>();
+  private final Address address;
 
   /**
    * @param block may hold {@code user} and {@code password}
    */
   public Database(Setting url, Setting block) {
-    this.url = url.text();
-    if (!Secrets.startsWithReference(this.url)
-        && !URL.matcher(Secrets.withStandIns(this.url)).matches()) {
-      throw url.error(SHAPE);
-    }
-    for (String key : List.of("user", "password")) {
-      if (block.get(key).isGiven()) {
-        login.put(key, block.get(key).text());
-      }
-    }
+    this(new Address(url, block, SCHEME, SHAPE));
+  }
+
+  Database(Address address) {
+    this.address = address;
   }
 
   /**
@@ -148,44 +134,26 @@ public final class Database {
         true);
   }
 
-  // The driver logs a URL that it cannot parse, so it gets one that holds no secret.
   private Connection connect(
       Secrets secrets, Duration patience, Map<String, String> needed, boolean ownsSession)
       throws SQLException {
-    Matcher parts = URL.matcher(secrets.expand(url));
-    if (!parts.matches()) {
-      throw new InvalidInputException("the url: " + SHAPE);
-    }
+    Address.Expanded server = address.expand(secrets);
     Properties properties = new Properties();
     properties.setProperty("ApplicationName", "freshet");
     properties.setProperty("tcpKeepAlive", "true");
     // A silent server must leave time for the others that the URL lists.
     Duration each = patience.isZero() ? LONGEST_LOGIN : Comparators.min(patience, LONGEST_LOGIN);
-    int servers = CharMatcher.is(',').countIn(parts.group("place")) + 1;
+    int servers = CharMatcher.is(',').countIn(server.place()) + 1;
     properties.setProperty("connectTimeout", seconds(Comparators.min(each, LONGEST_CONNECT)));
     properties.setProperty("socketFactory", SocketsWithOwnTimeout.class.getName());
     properties.setProperty("socketTimeout", seconds(each));
     properties.setProperty("loginTimeout", seconds(each.multipliedBy(servers)));
-    for (String key : List.of("user", "password")) {
-      if (parts.group(key) != null) {
-        properties.setProperty(key, unescape(parts.group(key)));
-      }
-    }
-    if (parts.group("options") != null) {
-      for (String option : parts.group("options").split("&")) {
-        String[] pair = option.split("=", 2);
-        properties.setProperty(pair[0], pair.length == 2 ? unescape(pair[1]) : "");
-      }
-    }
-    login.forEach((key, value) -> properties.setProperty(key, secrets.expand(value)));
-    secrets.hide(properties.getProperty("password", ""));
-    secrets.hide(properties.getProperty("sslpassword", ""));
+    properties.putAll(server.properties());
     properties.setProperty("binaryTransfer", "false");
     properties.setProperty("assumeMinServerVersion", "10");
     properties.putAll(needed);
     Connection connection =
-        requireNonNull(
-            new Driver().connect("jdbc:postgresql://" + parts.group("place"), properties));
+        requireNonNull(new Driver().connect("jdbc:postgresql://" + server.place(), properties));
     try (Statement statement = connection.createStatement()) {
       if (ownsSession) {
         statement.execute(pinned(patience, false));
@@ -203,13 +171,6 @@ public final class Database {
     return Long.toString(Math.ceilDiv(duration.toMillis(), 1000));
   }
 
-  private static String unescape(String part) {
-    if (Pattern.compile("%(?!\\p{XDigit}{2})").matcher(part).find()) {
-      throw new InvalidInputException("the url has a % that starts no escape; write it as %25");
-    }
-    return URLDecoder.decode(part.replace("+", "%2B"), UTF_8);
-  }
-
   /** Runs a query. The server reads each parameter's text as the type that its place needs. */
   public static <T> List<T> query(
       Connection connection, String sql, RowReader<T> reader, String... parameters)
@@ -222,8 +183,9 @@ public final class Database {
   private static PreparedStatement prepare(Connection connection, String sql, String... parameters)
       throws SQLException {
     PreparedStatement statement = connection.prepareStatement(sql);
+    int type = Dialect.of(connection) == Dialect.POSTGRESQL ? Types.OTHER : Types.VARCHAR;
     for (int i = 0; i < parameters.length; i++) {
-      statement.setObject(i + 1, parameters[i], Types.OTHER);
+      statement.setObject(i + 1, parameters[i], type);
     }
     return statement;
   }

@@ -21,6 +21,9 @@ interface CapturedDatabase extends AutoCloseable {
 
   Connection connect() throws SQLException;
 
+  /** What a source's {@code database} takes as its {@code url}, with the user and password. */
+  String url();
+
   /** A table's name as Debezium writes it, in settings and in its topic's name. */
   String qualified(String table);
 

@@ -109,6 +109,11 @@ final class CapturedMySql implements CapturedDatabase {
   }
 
   @Override
+  public String url() {
+    return "mysql://%s:%s@127.0.0.1:%d/%s".formatted(USER, password, port, DATABASE);
+  }
+
+  @Override
   public String qualified(String table) {
     return DATABASE + "." + table;
   }

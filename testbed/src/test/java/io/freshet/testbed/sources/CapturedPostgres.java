@@ -19,6 +19,11 @@ record CapturedPostgres(PostgresServer server) implements CapturedDatabase {
   }
 
   @Override
+  public String url() {
+    return server.url(PostgresServer.DATABASE);
+  }
+
+  @Override
   public String qualified(String table) {
     return "public." + table;
   }

@@ -1,0 +1,51 @@
+package io.freshet.server;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Setting;
+import java.util.List;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The settings that release 0.6.0 cannot read. Every node parses each stored text, and one that
+ * cannot must stop, so no text with one of them is stored before the upgrade is finished. Every
+ * plan passes this check, whether it is for a change, a rollback or a restore.
+ */
+final class NewSettings {
+  /**
+   * @param isUsedIn tests the whole text, as a tree
+   */
+  private record Entry(String name, Predicate<JsonNode> isUsedIn) {}
+
+  private static final List<Entry> SINCE_07 =
+      List.of(
+          ofASource("database"), //
+          ofASource("unchecked"));
+
+  private NewSettings() {}
+
+  /**
+   * @param path the keys below a source's name, joined by slashes
+   */
+  private static Entry ofASource(String path) {
+    return new Entry(
+        path.replace('/', '.'),
+        text ->
+            text.path("sources").valueStream().anyMatch(it -> !it.at("/" + path).isMissingNode()));
+  }
+
+  /**
+   * @throws InvalidInputException if a node of release 0.6.0 could not read the configuration
+   */
+  static void requireNoneIn(Configuration configuration) {
+    JsonNode text = Setting.root(configuration.yaml()).json();
+    for (Entry setting : SINCE_07) {
+      if (setting.isUsedIn().test(text)) {
+        throw new InvalidInputException(
+            "release 0.6.0 cannot read the setting %s, so run `freshet upgrade finish` first"
+                .formatted(setting.name()));
+      }
+    }
+  }
+}
