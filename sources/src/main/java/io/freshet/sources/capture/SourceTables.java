@@ -96,7 +96,7 @@ public final class SourceTables {
     return writer.routeOf(table).topic().equals(topic);
   }
 
-  /** An entry of {@code tables} has as many parts as it takes to tell the tables apart. */
+  /** A listed name has as many parts as it takes to tell the tables apart. */
   private static boolean names(String entry, TableName table) {
     return entry.equals(table.name()) || ("." + entry).endsWith("." + table);
   }
