@@ -53,8 +53,8 @@ enum Way {
         groups:
           catalog: {%s fields: {title: keyword, by: keyword}}
           note: {%s fields: {text: keyword, by: keyword}}
-          subject:\s\
         """
+            + "  subject: "
             + subject
             + "\n"
             + rest;
