@@ -91,6 +91,22 @@ class BacklogTest {
   }
 
   @Test
+  void writesCommitWhileTheReadsOfAMajorityHang() {
+    cluster.followers().forEach(node -> cluster.replica(node).machine().readUntil(reads));
+    writeSmallEntries();
+    cluster.node(leader).kill();
+    cluster.world.runUntil(() -> cluster.replica(slow).leader() == null);
+    cluster.world.runUntil(() -> cluster.replica(slow).leader() != null);
+
+    cluster.start(leader);
+    cluster.write(1);
+
+    assertThat(cluster.leader()).isEqualTo(leader);
+    reads.complete(true);
+    cluster.assertConverges();
+  }
+
+  @Test
   void membersWithABacklogStillCommitAndElect() {
     cluster.followers().forEach(node -> cluster.replica(node).machine().readUntil(reads));
     writeSmallEntries();

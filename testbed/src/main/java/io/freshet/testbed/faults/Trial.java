@@ -81,10 +81,11 @@ final class Trial implements AutoCloseable {
   }
 
   /** Before {@link #run}, whose verdict covers this too: a first load, while faults strike. */
-  void loadFirst(long seed, Runnable faults) {
+  void loadFirst(long seed, Consumer<Runnable> faults) {
     try (Pacer pacer = new Pacer(recorder, seed)) {
-      new FirstLoader(recorder, run).start(pacer);
-      attempt(faults);
+      FirstLoader loader = new FirstLoader(recorder, run);
+      loader.start(pacer);
+      attempt(() -> faults.accept(() -> loader.awaitProgress(operator)));
       pacer.stopWriting();
       attempt(() -> drain(pacer, List.of()));
       attempt(() -> operator.await("every copy to hold the first load", operator::isHealthy));

@@ -18,6 +18,7 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -49,6 +50,12 @@ final class Caller {
       """;
 
   private static final int LOAD_TRIES = 5;
+
+  /** A shard's index takes so much at once even when its window is at its smallest. */
+  private static final int MOST_SMALL_LINES = 100;
+
+  private static final int MOST_SMALL_BYTES = 64 << 10;
+  private static final Duration CATCHING_UP = Duration.ofMinutes(1);
   private static final JsonNode OPEN_API =
       new YAMLMapper().readTree(Api.class.getResourceAsStream("openapi.yaml"));
   private static final SchemaRegistry SCHEMAS =
@@ -109,8 +116,18 @@ final class Caller {
     return send("GET", target, "");
   }
 
-  /** Resends the lines that came too fast for the index, as a sender must. Other refusals show. */
+  /**
+   * Sends a small request once, so that any refusal shows. Of a large one, the lines that came too
+   * fast for the index are sent again for a while, as a sender must.
+   */
   Answer write(String... lines) {
+    String body = String.join("\n", lines);
+    return body.lines().count() <= MOST_SMALL_LINES && body.length() <= MOST_SMALL_BYTES
+        ? send("POST", "/v1/changes", body)
+        : writeUntil(Instant.now().plus(CATCHING_UP), lines);
+  }
+
+  private Answer writeUntil(Instant deadline, String... lines) {
     List<String> sent = String.join("\n", lines).lines().toList();
     Answer first = send("POST", "/v1/changes", String.join("\n", lines));
     List<String> answers = new ArrayList<>(first.body().lines().toList());
@@ -123,7 +140,9 @@ final class Caller {
         || early.length != first.headers().firstValueAsLong("Freshet-Failed").orElse(0)) {
       return first;
     }
-    Answer again = write(IntStream.of(early).mapToObj(sent::get).toArray(String[]::new));
+    assertThat(Instant.now()).as("the index has caught up").isBefore(deadline);
+    Answer again =
+        writeUntil(deadline, IntStream.of(early).mapToObj(sent::get).toArray(String[]::new));
     Iterator<String> later = again.body().lines().iterator();
     IntStream.of(early).forEach(line -> answers.set(line, later.next()));
     return new Answer(again.status(), withBothTokens(first, again), String.join("\n", answers));

@@ -52,7 +52,9 @@ class SameRankingTest {
             .mapToObj(item ->
                 put("i" + item, "catalog", version, "{'title':'" + words(1 + item % 9) + "'}"))
             .toArray(String[]::new);
-    token = node.load(lines);
+    Answer written = node.write(lines);
+    assertThat(written.outcomes()).containsOnly("applied");
+    token = written.token();
   }
 
   private List<JsonNode> agreedHits(LocalCluster cluster, List<String> searches) {

@@ -170,8 +170,6 @@ final class TracedUse implements AutoCloseable {
     if (hasConnectors) {
       write(put(PROBE, "catalog", 1, "{}"));
       IntStream.range(0, 12).forEach(n -> use("v0", n % 2 == 0 ? Kind.COMMENT : Kind.REPLY));
-      // An id's next item would otherwise come to owe its refused row whenever the audit passes.
-      sql("update ratings set stars = stars");
       awaitConnectors();
     }
   }

@@ -268,7 +268,15 @@ class CompactedTopicTest extends KafkaFixture {
     Rig.eventually(() -> assertThat(rig.letters("events").toString()).contains("cannot find them"));
     assertThat(rig.shown("gone", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("expired", "catalog")).isEqualTo("{}");
+
+    // The source stays named, across a restart too, until an operator has answered.
+    rig.stop();
+    rig.start();
+    send(0, "later", EMPTY);
+    rig.expect("later", "catalog", "{}");
+    assertThat(rig.letters("events").toString()).contains("cannot find them");
     assertThat(rig.gaps()).anyMatch(gap -> gap.isNamed(rig.node.configuration()));
+    assertThat(rig.gaps()).noneMatch(gap -> gap.closes(rig.node.configuration()));
   }
 
   @Test

@@ -16,6 +16,7 @@ public final class FirstLoader implements Client {
   private static final Duration PACE = Duration.ofMillis(100);
 
   private final AtomicInteger batches = new AtomicInteger();
+  private final AtomicInteger stored = new AtomicInteger();
   private final Recorder recorder;
   private final String run;
 
@@ -35,7 +36,13 @@ public final class FirstLoader implements Client {
         itemsOf(batch).stream()
             .map(item -> Change.versioned(Change.Kind.BULK, item, Group.CATALOG, 1))
             .toList();
-    return () -> recorder.deliver("?bulk=first", rows);
+    return () -> stored.addAndGet(recorder.deliver("?bulk=first", rows).size());
+  }
+
+  /** Waits until the cluster has answered more rows, which shows that the load is under way. */
+  public void awaitProgress(Operator operator) {
+    int before = stored.get();
+    operator.await("the first load to go on", () -> stored.get() > before);
   }
 
   /** Mostly for recent batches, which the other copies' files lack. */

@@ -63,10 +63,17 @@ public final class Nemesis {
     blows.awaitHealth();
   }
 
-  /** Beside a first load, kills one of the nodes that index it. */
-  public void killBuilder() {
+  /**
+   * Beside a first load, kills one of the nodes that index it.
+   *
+   * @param awaitProgress returns once the load has stored more rows, and fails the run otherwise
+   */
+  public void killBuilder(Runnable awaitProgress) {
     blows.hold();
-    blows.crash(victims.searchCopy());
+    int victim = victims.searchCopy();
+    awaitProgress.run();
+    blows.crash(victim);
+    awaitProgress.run();
     blows.hold();
   }
 
