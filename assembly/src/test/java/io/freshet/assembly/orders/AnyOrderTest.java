@@ -3,15 +3,18 @@ package io.freshet.assembly.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.config.Configuration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -38,34 +41,44 @@ class AnyOrderTest {
   @MethodSource("ways")
   void everyOrderGivesTheSameRecord(Way way, boolean hasLookups) {
     Configuration configuration = way.configuration(hasLookups);
+    judge(HISTORIES, random -> Trial.draw(way, configuration, random));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void soDoesAnOrderThatIsInterrupted(Interruption interruption) {
+    List<Configuration> configurations = new ArrayList<>();
+    for (Way way : Way.values()) {
+      configurations.addAll(List.of(way.configuration(false), way.configuration(true)));
+    }
+    judge(
+        2 * HISTORIES,
+        random -> {
+          int drawn = random.nextInt(configurations.size());
+          return Trial.draw(Way.values()[drawn / 2], configurations.get(drawn), random)
+              .interrupted(interruption, random);
+        });
+  }
+
+  private static void judge(int histories, Function<Random, Trial> trials) {
     Map<String, Integer> counts = new TreeMap<>();
     Map<String, Trial> shortest = new TreeMap<>();
-    for (int seed = 0; seed < HISTORIES; seed++) {
-      Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-      List<Line> history = Histories.draw(way, hasLookups, random);
-      List<Trial.Step> steps =
-          Histories.shuffled(history, random).stream()
-              .map(line -> new Trial.Step(line, random.nextBoolean()))
-              .toList();
-      Trial trial = new Trial(way, configuration, history, steps);
+    for (int seed = 0; seed < histories; seed++) {
+      Trial trial = trials.apply(new Random(seed * 0x9E3779B97F4A7C15L));
       Run.Broken broken = trial.broken();
-      if (broken != null && counts.merge(broken.kind, 1, Integer::sum) <= SHRUNK) {
+      String kind = broken == null ? null : trial.way() + ", " + broken.kind;
+      if (broken != null && counts.merge(kind, 1, Integer::sum) <= SHRUNK) {
         shortest.merge(
-            broken.kind, trial.shrunk(), (a, b) -> a.steps().size() <= b.steps().size() ? a : b);
+            kind, trial.shrunk(), (a, b) -> a.steps().size() <= b.steps().size() ? a : b);
       }
     }
 
     StringBuilder report = new StringBuilder();
     shortest.forEach((kind, trial) ->
         report.append(
-            "%n%s, lookups %s, %d of %d: %s%s"
+            "%n%s, %d of %d: %s%s"
                 .formatted(
-                    way,
-                    hasLookups,
-                    counts.get(kind),
-                    HISTORIES,
-                    trial.broken().getMessage(),
-                    trial)));
+                    trial.way(), counts.get(kind), histories, trial.broken().getMessage(), trial)));
     assertThat(shortest).withFailMessage("%s", report).isEmpty();
   }
 }

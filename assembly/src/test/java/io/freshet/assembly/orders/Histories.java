@@ -60,7 +60,8 @@ final class Histories {
         change(group, life, isLast);
       }
     }
-    if (isLast && way.hasLink()) {
+    // A 404 keeps a link only if its parent hides the item at that time.
+    if (isLast && way.hasLink() && lines.stream().noneMatch(line -> isMissed(line, life))) {
       for (int count = random.nextInt(3); count > 0; count--) {
         lines.add(Line.put(Way.FIRST_HOP, 0, ++versions[Way.FIRST_HOP], parentsValue()));
       }
@@ -68,6 +69,10 @@ final class Histories {
     if (random.nextInt(isLast ? 10 : 2) == 0) {
       lines.add(Line.of(Kind.DELETE, Way.CATALOG, life, ++versions[Way.CATALOG]));
     }
+  }
+
+  private static boolean isMissed(Line line, int life) {
+    return line.kind() == Kind.NOT_FOUND && line.group() == Way.SUBJECT && line.life() == life;
   }
 
   private void change(int group, int life, boolean isLast) {

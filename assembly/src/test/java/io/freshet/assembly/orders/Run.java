@@ -45,15 +45,22 @@ final class Run {
   private final Way way;
   private final Configuration configuration;
   private final RecordBuilder builder;
-  private final DrivenShard shard;
   private final List<Line> sent = new ArrayList<>();
   private final Map<Integer, Version> shown = new HashMap<>();
+  private final Map<Integer, Version> noticed = new HashMap<>();
+  private DrivenShard shard;
 
-  Run(Way way, Configuration configuration) {
+  /** Nothing is judged before the upgrade, since the rules of release 0.6.0 cannot change. */
+  private boolean isUpgraded;
+
+  private boolean wasSwept;
+
+  Run(Way way, Configuration configuration, boolean isUpgraded) {
     this.way = way;
     this.configuration = configuration;
     this.builder = new RecordBuilder(configuration);
-    this.shard = new DrivenShard(configuration);
+    this.shard = new DrivenShard(configuration, isUpgraded);
+    this.isUpgraded = isUpgraded;
     if (way.hasLink()) {
       for (Value value : List.of(Value.FINE, Value.DOWN, Value.IN_FINE, Value.IN_DOWN)) {
         writeParent(Way.FIRST_HOP, value, 1, value);
@@ -81,10 +88,34 @@ final class Run {
     }
   }
 
+  void interrupt(Interruption interruption) {
+    switch (interruption) {
+      case UPGRADE -> {
+        shard.upgrade();
+        isUpgraded = true;
+      }
+      case RESTORE -> {
+        // A restore begins an epoch, in which the feed starts again and linked groups are made
+        // anew.
+        shard = shard.restored(ID);
+        shard.newNotices(ID);
+        noticed.clear();
+        shown.keySet().removeIf(group -> group > Way.SUBJECT);
+      }
+      case SPLIT -> shard = shard.split();
+      case ERASURE -> shard.erase(ID);
+      case WITHDRAWAL -> {
+        Version examined = shard.row(ID).cell(Way.SUBJECT).version();
+        shard.write(new Change.Withdraw(ID, Way.SUBJECT, examined, null), false);
+        wasSwept = true;
+      }
+    }
+    judge(false);
+  }
+
   /** Does all the work that is left, and gives what a viewer gets, without its versions. */
   String finish() {
     settle();
-    checkNotices();
     ItemRecord record = record();
     if (record.visibility() != ItemRecord.Visibility.VISIBLE) {
       return record.visibility().name();
@@ -117,7 +148,7 @@ final class Run {
       write(line.as(Kind.ANNOUNCE));
     }
     WriteResult result = shard.write(changeOf(line).in(life), line.kind() == Kind.BULK);
-    if (result.outcome().isFailure()) {
+    if (isUpgraded && result.outcome().isFailure()) {
       throw new Broken("a sound line is refused", line + " gets " + result);
     }
   }
@@ -177,10 +208,14 @@ final class Run {
   }
 
   private void judge(boolean isSettled) {
+    checkNotices();
+    if (!isUpgraded) {
+      return;
+    }
     Oracle oracle = new Oracle(way, sent);
     ItemRecord record = record();
     if (record.visibility() != ItemRecord.Visibility.VISIBLE) {
-      if (isSettled && oracle.mustBeServed()) {
+      if (isSettled && !wasSwept && oracle.mustBeServed()) {
         throw new Broken(
             "hidden without a cause", String.valueOf(builder.whyHidden(shard.row(ID))));
       }
@@ -211,7 +246,7 @@ final class Run {
     List<?> marks = marksOf(group, cell);
     List<String> expected = oracle.marks(group.id());
     boolean isRight =
-        oracle.hasEarlyLines(group.id())
+        wasSwept || oracle.hasEarlyLines(group.id())
             ? marks.stream().allMatch(mark -> oracle.isOfThisLife((String) mark))
             : marks.equals(expected);
     if (!isRight) {
@@ -241,10 +276,9 @@ final class Run {
   }
 
   private void checkNotices() {
-    Map<Integer, Version> last = new HashMap<>();
-    for (Notice notice : shard.notices(ID)) {
-      Version before = last.put(notice.group(), notice.version());
-      if (before != null && before.isAfter(notice.version())) {
+    for (Notice notice : shard.newNotices(ID)) {
+      Version before = noticed.put(notice.group(), notice.version());
+      if (isUpgraded && before != null && before.isAfter(notice.version())) {
         throw new Broken(
             "notices go back",
             "%s from %s to %s"

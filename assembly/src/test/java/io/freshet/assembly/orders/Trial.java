@@ -3,18 +3,76 @@ package io.freshet.assembly.orders;
 import io.freshet.model.config.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One order of a history, which must give the record that the sources' own order gives. */
 record Trial(Way way, Configuration configuration, List<Line> history, List<Trial.Step> steps) {
+  sealed interface Step {}
+
+  /** A new history in a random order. */
+  static Trial draw(Way way, Configuration configuration, Random random) {
+    boolean hasLookups = configuration.group(Way.CATALOG).lookup() != null;
+    List<Line> history = Histories.draw(way, hasLookups, random);
+    return new Trial(way, configuration, history, sending(history, random));
+  }
+
+  private static List<Step> sending(List<Line> lines, Random random) {
+    return Histories.shuffled(lines, random).stream()
+        .<Step>map(line -> new Send(line, random.nextBoolean()))
+        .toList();
+  }
+
+  /** The same trial, interrupted up to three times. */
+  Trial interrupted(Interruption interruption, Random random) {
+    if (interruption == Interruption.UPGRADE) {
+      return upgraded(random);
+    }
+    List<Step> changed = new ArrayList<>(steps);
+    for (int times = 1 + random.nextInt(3); times > 0; times--) {
+      changed.add(1 + random.nextInt(changed.size()), new Interrupt(interruption));
+    }
+    return with(changed);
+  }
+
+  /**
+   * Release 0.6.0 gets the history's beginning in the sources' order, in which its rules are right,
+   * without some lines of the other groups. Those come late, with the rest and with copies.
+   */
+  private Trial upgraded(Random random) {
+    List<Step> changed = new ArrayList<>();
+    List<Line> later = new ArrayList<>();
+    int upgradeAt = 1 + random.nextInt(history.size());
+    for (int at = 0; at < history.size(); at++) {
+      Line line = history.get(at);
+      boolean isEarly = at < upgradeAt && (line.group() == Way.CATALOG || random.nextInt(4) > 0);
+      if (isEarly) {
+        changed.add(new Send(line, true));
+      }
+      if (!isEarly || random.nextInt(4) == 0) {
+        later.add(line);
+      }
+    }
+    changed.add(new Interrupt(Interruption.UPGRADE));
+    changed.addAll(sending(later, random));
+    return with(changed);
+  }
+
   /**
    * @param settles whether parents are read and lookups asked before the next line comes
    */
-  record Step(Line line, boolean settles) {
+  record Send(Line line, boolean settles) implements Step {
     @Override
     public String toString() {
       return line + (settles ? "" : " (and at once)");
+    }
+  }
+
+  record Interrupt(Interruption interruption) implements Step {
+    @Override
+    public String toString() {
+      return interruption.name();
     }
   }
 
@@ -22,6 +80,9 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
   Run.Broken broken() {
     try {
       String shuffled = recordOf(steps);
+      if (steps.contains(new Interrupt(Interruption.WITHDRAWAL))) {
+        return null;
+      }
       String ordered = recordOf(inTheSourcesOrder());
       return shuffled.equals(ordered)
           ? null
@@ -32,16 +93,23 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
   }
 
   private String recordOf(List<Step> order) {
-    Run run = new Run(way, configuration);
-    order.forEach(step -> run.send(step.line(), step.settles()));
+    Run run = new Run(way, configuration, !order.contains(new Interrupt(Interruption.UPGRADE)));
+    for (Step step : order) {
+      switch (step) {
+        case Send(Line line, boolean settles) -> run.send(line, settles);
+        case Interrupt(Interruption interruption) -> run.interrupt(interruption);
+      }
+    }
     return run.finish();
   }
 
   private List<Step> inTheSourcesOrder() {
     return history.stream()
-        .filter(
-            line -> steps.stream().map(Step::line).anyMatch(sent -> sent.unimported().equals(line)))
-        .map(line -> new Step(line, true))
+        .filter(line ->
+            steps.stream()
+                .anyMatch(
+                    step -> step instanceof Send sent && sent.line().unimported().equals(line)))
+        .<Step>map(line -> new Send(line, true))
         .toList();
   }
 
@@ -68,9 +136,10 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
     trials.add(with(inTheSourcesOrder()));
     IntStream.range(0, steps.size()).forEach(at -> trials.add(replacing(at, List.of())));
     for (int at = 0; at < steps.size(); at++) {
-      Step step = steps.get(at);
-      trials.add(replacing(at, List.of(new Step(step.line(), true))));
-      trials.add(replacing(at, List.of(new Step(step.line().unimported(), step.settles()))));
+      if (steps.get(at) instanceof Send(Line line, boolean settles)) {
+        trials.add(replacing(at, List.of(new Send(line, true))));
+        trials.add(replacing(at, List.of(new Send(line.unimported(), settles))));
+      }
     }
     return trials.stream().filter(trial -> !trial.steps.equals(steps)).toList();
   }
