@@ -47,15 +47,16 @@ class AnyOrderTest {
   @ParameterizedTest
   @EnumSource
   void soDoesAnOrderThatIsInterrupted(Interruption interruption) {
-    List<Configuration> configurations = new ArrayList<>();
+    List<Map.Entry<Way, Configuration>> all = new ArrayList<>();
     for (Way way : Way.values()) {
-      configurations.addAll(List.of(way.configuration(false), way.configuration(true)));
+      all.add(Map.entry(way, way.configuration(false)));
+      all.add(Map.entry(way, way.configuration(true)));
     }
     judge(
         2 * HISTORIES,
         random -> {
-          int drawn = random.nextInt(configurations.size());
-          return Trial.draw(Way.values()[drawn / 2], configurations.get(drawn), random)
+          Map.Entry<Way, Configuration> drawn = all.get(random.nextInt(all.size()));
+          return Trial.draw(drawn.getKey(), drawn.getValue(), random)
               .interrupted(interruption, random);
         });
   }
