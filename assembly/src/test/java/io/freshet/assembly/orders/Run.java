@@ -246,7 +246,7 @@ final class Run {
     List<?> marks = marksOf(group, cell);
     List<String> expected = oracle.marks(group.id());
     boolean isRight =
-        wasSwept || oracle.hasEarlyLines(group.id())
+        (wasSwept || oracle.hasEarlyLines(group.id()))
             ? marks.stream().allMatch(mark -> oracle.isOfThisLife((String) mark))
             : marks.equals(expected);
     if (!isRight) {
