@@ -19,7 +19,7 @@ import io.freshet.model.config.Plan;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.sources.support.JsonMapping;
-import io.freshet.sources.support.KeyDrift;
+import io.freshet.sources.support.Statements;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -319,7 +319,7 @@ class StaysHiddenTest {
     try {
       return Optional.of(
           JsonMapping.read(
-                  PATHS, group, KeyDrift.guardedFields(item.configuration, group, () -> true))
+                  PATHS, group, Statements.read(PATHS, item.configuration, group, () -> true))
               .fieldsOf(event));
     } catch (InvalidInputException refusal) {
       assertThat(refusal).hasMessageContaining("may be its new name");

@@ -7,6 +7,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,9 @@ public final class Fields {
   /** Its elements' tag, the number of their bytes, and those. */
   static final int LIST = 9;
 
+  /** The first byte of a change's value that has a note: a time, a count, and that many ids. */
+  private static final byte UNSTATED = 10;
+
   static final int TAG_BITS = 4;
   static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
@@ -78,10 +83,54 @@ public final class Fields {
     return bytes;
   }
 
+  /** What the event with these values has left out; null if nothing that can hide its item. */
+  public @Nullable Unstated unstated() {
+    return hasNote() ? readNote(new ByteReader(bytes, 1)) : null;
+  }
+
+  /**
+   * The same values with another note, or with none. Only a change may hold one, and it counts in
+   * no comparison.
+   */
+  public Fields noting(@Nullable Unstated unstated) {
+    if (unstated == null && !hasNote()) {
+      return this;
+    }
+    ByteWriter out = new ByteWriter(bytes.length + 16);
+    if (unstated != null) {
+      out.varint(UNSTATED).varint(unstated.readAtMillis()).varint(unstated.fields().size());
+      unstated.fields().stream().sorted().forEach(out::varint);
+    }
+    return new Fields(out.raw(bytes, start(), bytes.length).toByteArray());
+  }
+
+  private boolean hasNote() {
+    return bytes.length > 0 && bytes[0] == UNSTATED;
+  }
+
+  private static Unstated readNote(ByteReader in) {
+    long readAtMillis = in.varint();
+    Set<Integer> fields = new TreeSet<>();
+    for (int left = in.count(); left > 0; left--) {
+      fields.add(in.varint32());
+    }
+    return new Unstated(fields, readAtMillis);
+  }
+
+  /** Where in {@link #bytes} the first value is. */
+  private int start() {
+    if (!hasNote()) {
+      return 0;
+    }
+    ByteReader in = new ByteReader(bytes, 1);
+    var _ = readNote(in);
+    return in.position();
+  }
+
   /** The values indexed by field id, in a new array of at least {@code minimumLength}. */
   public @Nullable Object[] toArray(int minimumLength) {
     @Nullable Object[] values = new Object[minimumLength];
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(bytes, start()); in.hasMore(); ) {
       int header = in.varint32();
       int field = header >>> TAG_BITS;
       if (field >= values.length) {
@@ -100,7 +149,7 @@ public final class Fields {
   /** One more than the highest id of a field that has a value. */
   public int width() {
     int width = 0;
-    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(bytes, start()); in.hasMore(); ) {
       int header = in.varint32();
       width = (header >>> TAG_BITS) + 1;
       skip(in, header & TAG_MASK);
@@ -127,14 +176,14 @@ public final class Fields {
 
   /** Where in {@link #bytes} the components start, if the only value is a vector; else -1. */
   public int startOfOnlyVector() {
-    ByteReader in = new ByteReader(bytes);
+    ByteReader in = new ByteReader(bytes, start());
     boolean isVector = in.hasMore() && (in.varint32() & TAG_MASK) == VECTOR;
     return isVector && in.varint32() == bytes.length - in.position() ? in.position() : -1;
   }
 
   /** A cursor before the first string. */
   public Strings strings() {
-    return new Strings(0, bytes.length);
+    return new Strings(start(), bytes.length);
   }
 
   /** Steps over strings, lone ones and those of lists, without decoding them. */
@@ -282,12 +331,14 @@ public final class Fields {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Fields fields && Arrays.equals(bytes, fields.bytes);
+    return other instanceof Fields fields
+        && Arrays.equals(
+            bytes, start(), bytes.length, fields.bytes, fields.start(), fields.bytes.length);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(bytes);
+    return Arrays.hashCode(noting(null).bytes);
   }
 
   @Override
@@ -307,7 +358,7 @@ public final class Fields {
 
     private Slices(int fields) {
       places = new int[3 * fields];
-      for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      for (ByteReader in = new ByteReader(bytes, start()); in.hasMore(); ) {
         int header = in.varint32();
         int at = 3 * (header >>> TAG_BITS);
         if (at >= places.length) {

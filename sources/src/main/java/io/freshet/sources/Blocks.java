@@ -31,7 +31,7 @@ final class Blocks {
   }
 
   /** For blocks that read events, whose checks go by the cluster's level. */
-  Blocks(Configuration configuration, BooleanSupplier isSince06) {
+  Blocks(Configuration configuration, BooleanSupplier isSince07) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
       boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;
@@ -39,11 +39,11 @@ final class Blocks {
       Setting spec = text.get("groups").get(group.givenName());
       if (group.lookup() != null) {
         lookups.put(
-            group.id(), new LookupSettings(spec.get("lookup"), group, configuration, isSince06));
+            group.id(), new LookupSettings(spec.get("lookup"), group, configuration, isSince07));
       }
       if (group.derive() != null) {
         derivations.put(
-            group.id(), new DeriveSettings(spec.get("derive"), group, configuration, isSince06));
+            group.id(), new DeriveSettings(spec.get("derive"), group, configuration, isSince07));
       }
     }
     Map<Integer, Source> writers = new HashMap<>();
@@ -55,7 +55,7 @@ final class Blocks {
       Source source =
           block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
               ? new PostgresSource(name, block, configuration)
-              : new KafkaSource(name, block, configuration, isSince06);
+              : new KafkaSource(name, block, configuration, isSince07);
       for (GroupSpec group : source.groups()) {
         Source other = writers.put(group.id(), source);
         if (other != null

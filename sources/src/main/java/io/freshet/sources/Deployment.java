@@ -85,7 +85,7 @@ final class Deployment implements Running {
     this.shards = shards;
     connectors = beforeSplit == null ? new ConcurrentHashMap<>() : beforeSplit.handOverConnectors();
     meters = environment.meters();
-    blocks = new Blocks(context.configuration(), context::isSince06);
+    blocks = new Blocks(context.configuration(), context::isSince07);
     blocks.sources.keySet().forEach(this::errandsRun);
     Function<LookupSettings, Budget> budgets =
         Budget.byPrimary(blocks.lookups.values(), this::share);

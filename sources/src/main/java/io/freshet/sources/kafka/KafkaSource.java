@@ -27,10 +27,10 @@ import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Statements;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.io.IOException;
@@ -46,7 +46,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -158,7 +157,7 @@ public final class KafkaSource implements Source {
   /**
    * @throws InvalidInputException naming the cause and the place
    */
-  public KafkaSource(String name, Setting block, Configuration ofItems, BooleanSupplier isSince06) {
+  public KafkaSource(String name, Setting block, Configuration ofItems, BooleanSupplier isSince07) {
     this.name = name;
     block.allowOnly(
         "type",
@@ -193,7 +192,7 @@ public final class KafkaSource implements Source {
             == 1;
     closesForAGap = ofItems.decidesWhatIsServed(filled) && !Gap.isAcceptedBeforehand(ofItems, name);
     topics = block.get("topic").values().stream().map(KafkaSource::topic).toList();
-    reader = reader(block, group, configuration, isSince06);
+    reader = reader(block, group, configuration, isSince07);
     framing = new Framing(block.get("schema_registry"));
     readers = Settings.integer(block.get("readers"), 1, 256, 8);
     tables = tables(block);
@@ -289,7 +288,7 @@ public final class KafkaSource implements Source {
   }
 
   private static EventReader reader(
-      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince07) {
     Setting named = block.get("format");
     EventReader.Format format =
         named.isGiven()
@@ -311,7 +310,8 @@ public final class KafkaSource implements Source {
             "deleted",
             "create",
             "key",
-            "ignore");
+            "ignore",
+            Statements.ABSENT_IS_NULL);
     boolean debezium = format == EventReader.Format.DEBEZIUM;
     if (debezium && group.lookup() != null && !paths.get("version").isGiven()) {
       throw paths
@@ -321,7 +321,7 @@ public final class KafkaSource implements Source {
     if (group.link() != null && paths.get("life").isGiven()) {
       throw paths.get("life").error("a parent has no life; only items have");
     }
-    Supplier<Set<Integer>> hiding = KeyDrift.guardedFields(configuration, group, isSince06);
+    Statements hiding = Statements.read(paths, configuration, group, isSince07);
     JsonMapping mapping =
         debezium
             ? JsonMapping.read(paths, group, hiding, "after", "after.id")

@@ -78,8 +78,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
    */
   Fields ofPlain(JsonNode document, JsonNode schema, boolean fromDebezium) {
     boolean isRow = fromDebezium || schema.has("fields");
-    return mapping.fieldsOf(
-        document,
+    JsonMapping.Decoder decoder =
         (value, field, place) -> {
           if (Columns.isPlaceholder(value)) {
             throw new InvalidInputException(
@@ -91,7 +90,13 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
               field,
               isRow || mayCountDays(value, field) ? schemaAt(schema, place) : null,
               "");
-        });
+        };
+    if (fromDebezium || !schema.has(ConnectJson.WRAPPED)) {
+      return mapping.fieldsOf(document, decoder);
+    }
+    BinaryEvent binary = new BinaryEvent(this, schema, decoder);
+    binary.requireKnownBranches(document);
+    return mapping.fieldsOf(document, binary);
   }
 
   /** The group's fields, with {@code KEEP} for each value that was left out as unchanged. */
@@ -245,7 +250,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
     return schemaAt(ofEvent, mapping.container().pointer().append(place.pointer()));
   }
 
-  private static JsonNode schemaAt(JsonNode ofEvent, JsonPointer path) {
+  static JsonNode schemaAt(JsonNode ofEvent, JsonPointer path) {
     if (!ofEvent.has("fields")) {
       return MissingNode.getInstance();
     }

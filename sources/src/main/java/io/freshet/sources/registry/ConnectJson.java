@@ -34,6 +34,12 @@ public final class ConnectJson {
 
   public static final String MEMBERS = "members";
 
+  /** In the schema of a Protobuf field, the value that it has if its producer does not set it. */
+  public static final String UNSET = "unset";
+
+  /** In the schema of a Protobuf field, the name of the {@code oneof} whose branch it is. */
+  public static final String ONEOF = "oneof";
+
   static final String DECIMAL = "org.apache.kafka.connect.data.Decimal";
   static final String SCALED_DECIMAL = "io.debezium.data.VariableScaleDecimal";
 

@@ -11,6 +11,7 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.json.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -256,9 +257,7 @@ final class ProtobufTranslator implements Translator {
       case OBJECT ->
           structs.describe(
               message.getFullName(),
-              members ->
-                  fields.forEach(field ->
-                      members.add(describe(field, structs).put("field", field.getName()))));
+              members -> fields.forEach(field -> members.add(describeMember(field, structs))));
       case WRAPPER ->
           fields.size() == 1 && !fields.getFirst().isRepeated()
               ? describe(fields.getFirst(), structs)
@@ -269,6 +268,19 @@ final class ProtobufTranslator implements Translator {
       case TIME_OF_DAY -> type("int64").put("name", "NanoTime");
       case DECIMAL -> type("struct").put("name", ConnectJson.SCALED_DECIMAL);
     };
+  }
+
+  private static ObjectNode describeMember(FieldDescriptor field, ConnectJson.Structs structs) {
+    ObjectNode member = describe(field, structs).put("field", field.getName());
+    if (field.getRealContainingOneof() != null) {
+      member.put(ConnectJson.ONEOF, field.getRealContainingOneof().getName());
+    }
+    if (!field.isRepeated() && (!field.hasPresence() || field.hasDefaultValue())) {
+      member.set(
+          ConnectJson.UNSET,
+          Json.readExactTree(Json.render(out -> writeValue(field.getDefaultValue(), field, out))));
+    }
+    return member;
   }
 
   private static ObjectNode describe(FieldDescriptor field, ConnectJson.Structs structs) {

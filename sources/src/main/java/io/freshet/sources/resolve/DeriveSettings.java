@@ -10,9 +10,9 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Statements;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,7 @@ public final class DeriveSettings {
    * @throws InvalidInputException naming the cause and the place
    */
   public DeriveSettings(
-      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince07) {
     this.group = group;
     derivation = requireNonNull(group.derive());
     List<Input> inputs = Input.allOf(derivation, configuration);
@@ -61,14 +61,16 @@ public final class DeriveSettings {
     Duration timeout =
         Duration.ofMillis(Settings.integer(block.get("timeout_ms"), 1, 60_000, 10_000));
     HttpService.Address address = HttpService.Address.read(block.get("url"), block, timeout);
-    Setting paths = Settings.optionalBlock(block.get("paths"), "items", "id", "fields", "ignore");
+    Setting paths =
+        Settings.optionalBlock(
+            block.get("paths"), "items", "id", "fields", "ignore", Statements.ABSENT_IS_NULL);
     HttpDeriver.Exchange exchange =
         new HttpDeriver.Exchange(
             derivation.model(),
             inputs,
             JsonPath.read(paths.get("items"), "items"),
             JsonMapping.read(
-                paths, group, KeyDrift.guardedFields(configuration, group, isSince06)));
+                paths, group, Statements.read(paths, configuration, group, isSince07)));
     limits =
         new Endpoint.Limits(
             Settings.integer(block.get("batch_size"), 1, 10_000, 128),

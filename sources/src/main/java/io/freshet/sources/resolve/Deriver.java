@@ -78,7 +78,7 @@ public final class Deriver implements Running {
                 debt.id(),
                 settings.group.id(),
                 debt.version(),
-                Takedowns.spellLoosely(settings.group, fields)));
+                Takedowns.spellLoosely(settings.group, fields).noting(fields.unstated())));
   }
 
   @Override

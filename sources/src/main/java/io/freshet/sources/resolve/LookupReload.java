@@ -77,7 +77,7 @@ public final class LookupReload implements AutoCloseable {
     live = Origin.live(activity.name() + " reload");
     Setting block =
         Setting.root(context.configuration().yaml()).get("groups").get(group.name()).get("lookup");
-    settings = new LookupSettings(block, group, context.configuration(), context::isSince06);
+    settings = new LookupSettings(block, group, context.configuration(), context::isSince07);
     lookup = new LookupCheck(context, settings);
   }
 

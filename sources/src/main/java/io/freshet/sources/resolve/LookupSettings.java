@@ -8,15 +8,13 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
-import io.freshet.sources.support.KeyDrift;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Statements;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -54,7 +52,7 @@ public final class LookupSettings {
    * @throws InvalidInputException naming the cause and the place
    */
   public LookupSettings(
-      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince06) {
+      Setting block, GroupSpec group, Configuration configuration, BooleanSupplier isSince07) {
     this.group = group;
     boolean sql = block.get("query").isGiven();
     List<String> own =
@@ -80,8 +78,7 @@ public final class LookupSettings {
         url ->
             sql
                 ? sqlCopy(block, url, group)
-                : httpCopy(
-                    block, url, group, KeyDrift.guardedFields(configuration, group, isSince06));
+                : httpCopy(block, url, group, configuration, isSince07);
     replica = reader.apply(block.get("url"));
     primary = primaryUrl.isGiven() ? reader.apply(primaryUrl) : null;
     isSql = sql;
@@ -119,15 +116,28 @@ public final class LookupSettings {
   }
 
   private static Copy httpCopy(
-      Setting block, Setting url, GroupSpec group, Supplier<Set<Integer>> hiding) {
+      Setting block,
+      Setting url,
+      GroupSpec group,
+      Configuration configuration,
+      BooleanSupplier isSince07) {
     if (url.text().matches("(jdbc:)?postgres.*")) {
       throw block.get("query").error("missing; a lookup in PostgreSQL needs a query");
     }
     HttpService.Address address = HttpService.Address.read(url, block, timeout(block));
     Setting paths =
         Settings.optionalBlock(
-            block.get("paths"), "items", "id", "version", "life", "fields", "deleted", "ignore");
-    JsonMapping mapping = JsonMapping.read(paths, group, hiding);
+            block.get("paths"),
+            "items",
+            "id",
+            "version",
+            "life",
+            "fields",
+            "deleted",
+            "ignore",
+            Statements.ABSENT_IS_NULL);
+    JsonMapping mapping =
+        JsonMapping.read(paths, group, Statements.read(paths, configuration, group, isSince07));
     boolean single = address.url().contains(HttpService.ID);
     if (!single && !block.get("batch_size").isGiven()) {
       throw url.error("needs {id} for a GET of one item, or batch_size for a POST of many");

@@ -7,9 +7,9 @@ import io.freshet.model.Change.Children.Extent;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.LogEvent;
+import io.freshet.model.Unstated;
 import io.freshet.model.Version;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,8 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Puts and announcements commute, so most batches are one wave. A delete or a creation keeps its
  * place among all the changes of its id. An amendment, and an event that names no version, keep
  * theirs among those of their group. Two that differ at one version keep theirs too, since it is
- * the later that must become the dead letter. Amendments that leave the same fields unchanged take
- * nothing from each other, so their batches need no order.
+ * the later that must become the dead letter. A value that {@linkplain Unstated leaves out} a field
+ * is judged by the one before it, and so keeps its place as an amendment does. Those that leave out
+ * the same fields take nothing from each other, so their batches need no order.
  */
 final class Batch {
   private static final int MAX_EVENTS = 4000;
@@ -71,19 +72,23 @@ final class Batch {
     }
   }
 
-  /** The fields of a group that an amendment leaves unchanged. */
+  /** The fields of a group that an amendment leaves unchanged, or that a put does not state. */
   private record Unchanged(int group, BitSet fields) {
     /** Null for any other change. */
     static @Nullable Unchanged of(Change change, Event event) {
-      if (!(change instanceof Change.Amend amend) || event.doubtAboutVersion() != null) {
+      boolean isPartial =
+          change instanceof Change.Amend
+              || (change instanceof Change.Put && !unstatedIn(change).isEmpty());
+      if (!isPartial || event.doubtAboutVersion() != null) {
         return null;
       }
-      @Nullable Object[] values = amend.fields().toArray(0);
+      @Nullable Object[] values = ((Change.Valued) change).fields().toArray(0);
       BitSet fields = new BitSet();
       for (int field = 0; field < values.length; field++) {
         fields.set(field, values[field] == Fields.Marker.KEEP);
       }
-      return new Unchanged(amend.group(), fields);
+      unstatedIn(change).forEach(fields::set);
+      return new Unchanged(change.group(), fields);
     }
   }
 
@@ -258,8 +263,14 @@ final class Batch {
     boolean isWholeList = change instanceof Change.Children all && all.extent() == Extent.ALL;
     return (change instanceof Change.Put || change instanceof Change.Announce || isWholeList)
         && event.doubtAboutVersion() == null
+        && unstatedIn(change).isEmpty()
         && !isOfSnapshot(event)
         && !hasLogEntryOf(change, event);
+  }
+
+  static Set<Integer> unstatedIn(Change change) {
+    Unstated unstated = change instanceof Change.Valued value ? value.fields().unstated() : null;
+    return unstated == null ? Set.of() : unstated.fields();
   }
 
   /** Nothing but its place in the stream orders such a row. */
@@ -282,6 +293,10 @@ final class Batch {
       return null;
     }
     Change earlier = entries.get(slot.index()).change();
+    // The earlier may be the takedown that the later must not lift.
+    if (!unstatedIn(earlier).containsAll(unstatedIn(change))) {
+      return null;
+    }
     // The earlier may be a stray copy of an old event, whose values staging has long replaced.
     if (!event.comesInOrder() && takesValuesFrom(earlier, change)) {
       return null;
@@ -389,7 +404,7 @@ final class Batch {
   private static boolean takesValuesFrom(Change earlier, Change later) {
     return later instanceof Change.Amend amend
         && earlier instanceof Change.Valued base
-        && !Arrays.equals(fill(amend.fields(), base.fields()).bytes(), amend.fields().bytes());
+        && !fill(amend.fields(), base.fields()).equals(amend.fields());
   }
 
   /** One change with the effect of both; null if there is none. */
@@ -437,6 +452,6 @@ final class Batch {
         values[field] = kept[field];
       }
     }
-    return Fields.of(values);
+    return Fields.of(values).noting(amendment.unstated());
   }
 }

@@ -1,7 +1,10 @@
 package io.freshet.sources.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.Outcome;
+import io.freshet.model.Unstated;
 import io.freshet.model.Version;
 import io.freshet.model.VersionUnit;
 import io.freshet.model.WriteResult;
@@ -46,7 +49,7 @@ final class Delivery {
       WriteResult result = results.get(i);
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
-          && (!event.leavesOutValues() || event.canBeReadAgain())) {
+          && (!(event.leavesOutValues() || liftsUnstated(result)) || event.canBeReadAgain())) {
         GroupSpec group = context.configuration().group(change.group());
         List<Change.Versioned> debt =
             group != null && context.mayRemoveFromOwedList(group)
@@ -82,6 +85,15 @@ final class Delivery {
     Version version =
         change instanceof Change.Versioned named && !mixesUnits(result) ? named.version() : null;
     String reason = "staging answers " + result.outcome().label() + ": " + result.reason();
+    if (liftsUnstated(result) && !entry.event().canBeReadAgain()) {
+      // If the group merely owed its version, a resend would pay that debt.
+      return new Rejection(
+          change.id(),
+          change.group(),
+          version,
+          requireNonNull(result.reason()),
+          Rejection.Kind.CONTESTED);
+    }
     if (result.outcome() != Outcome.CONFLICT || version == null) {
       return new Rejection(change.id(), change.group(), version, reason);
     }
@@ -97,6 +109,11 @@ final class Delivery {
             change instanceof Change.Amend
                 ? "it leaves out unchanged values, and there is no current value to take them from"
                 : reason);
+  }
+
+  private static boolean liftsUnstated(WriteResult result) {
+    String reason = result.reason();
+    return reason != null && reason.startsWith(Unstated.REFUSAL);
   }
 
   /** Such an event's version orders nothing, so it withholds whatever value is stored. */

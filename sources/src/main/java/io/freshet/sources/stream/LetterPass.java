@@ -54,7 +54,10 @@ public final class LetterPass {
     origin = Origin.live(activity.name() + " replay");
     letters = new DeadLetters(context, activity);
     hasConnector = context.configuration().sources().containsKey(activity.name());
-    replay = source == null ? null : new Replay(context, origin, letters, source, asNew);
+    replay =
+        source == null
+            ? null
+            : new Replay(context, origin, letters, source, asNew, new EarlierLetters(letters));
   }
 
   public Tally one(String position) throws InterruptedException {

@@ -17,7 +17,7 @@ public record Rejection(
   public enum Kind {
     /** It is withheld, as the event may have been newer. */
     UNUSABLE,
-    /** It is withheld, as the event has the same version and other content. */
+    /** It is withheld at the event's version too, where that has other content or lacks some. */
     CONTESTED,
     /** It is withheld if the event may be newer, though its version is no higher. */
     NOT_HIGHER,

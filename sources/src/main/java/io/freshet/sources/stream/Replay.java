@@ -43,7 +43,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param asNew whether the rows that tombstones refuse become new items
  */
-record Replay(Context context, Origin origin, DeadLetters letters, Source source, boolean asNew) {
+record Replay(
+    Context context,
+    Origin origin,
+    DeadLetters letters,
+    Source source,
+    boolean asNew,
+    EarlierLetters earlier) {
   /**
    * @param done the letters that staging has now, or that were overtaken
    * @param keptAnew those whose events are now kept as refused rows, under other positions
@@ -53,6 +59,7 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
   private record Attempt(Letter letter, Reading reading) {}
 
   Result run(List<Letter> page) throws InterruptedException {
+    earlier.turnTo(page);
     List<List<Attempt>> rounds = new ArrayList<>();
     Map<Target, Integer> counts = new HashMap<>();
     Multiset<Letter> open = HashMultiset.create();
@@ -146,6 +153,8 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
         failed.add(attempt);
       } else if (change == null || isOfARowThatIsGone(attempt, change)) {
         result.done().add(attempt.letter());
+      } else if (awaitsAnEarlierLetter(attempt, change, rows, result)) {
+        continue;
       } else if (change instanceof Change.Valued value && wasSwept(attempt, value, rows, imports)) {
         Row row = requireNonNull(rows.get(Target.of(value)));
         if (row.cell(value.group()).owed() == null) {
@@ -188,6 +197,16 @@ record Replay(Context context, Origin origin, DeadLetters letters, Source source
     }
     var _ = letters.keep(refused);
     withhold(failed, rows, result);
+  }
+
+  /** The earlier event may be a takedown, which this one leaves out and so must not lift. */
+  private boolean awaitsAnEarlierLetter(
+      Attempt attempt, Change change, Map<Target, Row> rows, Result result)
+      throws InterruptedException {
+    Target target = Target.of(change);
+    return !Batch.unstatedIn(change).isEmpty()
+        && requireNonNull(rows.get(target)).cell(target.group()).owed() != null
+        && earlier.remain(attempt.letter(), target, result.done());
   }
 
   /** The tombstone may have dropped the row's own delete, so nothing else would overtake it. */

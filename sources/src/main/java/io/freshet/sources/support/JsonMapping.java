@@ -15,17 +15,18 @@ import io.freshet.model.json.VersionJson;
 import io.freshet.sources.values.ColumnValue.Document;
 import io.freshet.sources.values.ConversionTable;
 import io.freshet.sources.values.Takedowns;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BigIntegerNode;
 import tools.jackson.databind.node.BooleanNode;
 
 /**
@@ -50,30 +51,34 @@ public record JsonMapping(
     JsonPath container,
     Map<FieldSpec, JsonPath> places,
     GroupSpec group,
-    KeyDrift drift) {
+    KeyDrift drift,
+    Statements statements) {
 
   /** Where Debezium marks a delete when it sends rows without their envelopes. */
   private static final JsonPath REWRITTEN_DELETE = JsonPath.of("__deleted");
 
+  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,19}");
+
   /** Reads a value that is not null, from its place in the container. */
   public interface Decoder {
     @Nullable Object read(JsonNode value, FieldSpec field, JsonPath place);
+
+    /** Whether the value, which may be null, is what its encoding also has for one left out. */
+    default boolean mayBeUnset(JsonNode value, JsonPath place) {
+      return false;
+    }
   }
 
-  /**
-   * Reads a {@code paths} block, whose keys the caller has checked.
-   *
-   * @param hiding the ids of the fields that can hide an item
-   */
-  public static JsonMapping read(Setting paths, GroupSpec group, Supplier<Set<Integer>> hiding) {
-    return read(paths, group, hiding, "fields", "id");
+  /** Reads a {@code paths} block, whose keys the caller has checked. */
+  public static JsonMapping read(Setting paths, GroupSpec group, Statements statements) {
+    return read(paths, group, statements, "fields", "id");
   }
 
   /** The same, for documents that usually have their fields and their id elsewhere. */
   public static JsonMapping read(
       Setting paths,
       GroupSpec group,
-      Supplier<Set<Integer>> hiding,
+      Statements statements,
       String usualContainer,
       String usualId) {
     Setting fields = paths.get("fields");
@@ -102,7 +107,7 @@ public record JsonMapping(
     if (paths.get("ignore").isGiven()) {
       paths.get("ignore").values().forEach(path -> others.add(JsonPath.read(path, ".")));
     }
-    KeyDrift drift = new KeyDrift(group, hiding, container, places, others);
+    KeyDrift drift = new KeyDrift(group, statements.hiding(), container, places, others);
     return new JsonMapping(
         id,
         version,
@@ -113,7 +118,8 @@ public record JsonMapping(
         container,
         places,
         group,
-        drift);
+        drift,
+        statements);
   }
 
   /** A child's own row has its item's id as a field. */
@@ -148,7 +154,7 @@ public record JsonMapping(
   public @Nullable Version versionOf(JsonNode document) {
     JsonNode value = version.find(document);
     try {
-      return value == null ? null : group.counted(VersionJson.read(value));
+      return value == null ? null : group.counted(VersionJson.read(asNumber(value)));
     } catch (InvalidInputException e) {
       throw new InvalidInputException("the version: " + e.getMessage());
     }
@@ -156,7 +162,14 @@ public record JsonMapping(
 
   public @Nullable Life lifeOf(JsonNode document) {
     JsonNode value = life == null ? null : life.find(document);
-    return value == null ? null : VersionJson.readLife(value);
+    return value == null ? null : VersionJson.readLife(asNumber(value));
+  }
+
+  /** Protobuf's JSON, and many other writers, put a number of 64 bits in a string. */
+  private static JsonNode asNumber(JsonNode value) {
+    return value.isString() && DIGITS.matcher(value.stringValue()).matches()
+        ? BigIntegerNode.valueOf(new BigInteger(value.stringValue()))
+        : value;
   }
 
   public boolean isDeleted(JsonNode document) {
@@ -209,6 +222,17 @@ public record JsonMapping(
         throw new InvalidInputException(group.name() + "." + field.name() + ": " + e.getMessage());
       }
     });
-    return FieldsReader.encode(values);
+    return FieldsReader.encode(values)
+        .noting(statements.unstated(places, place -> isStated(object, place, decoder)));
+  }
+
+  /** A null on the way to a field states that field too. */
+  private static boolean isStated(JsonNode object, JsonPath place, Decoder decoder) {
+    JsonPointer reached = place.pointer();
+    while (object.at(reached).isMissingNode()) {
+      reached = reached.head();
+    }
+    JsonNode value = object.at(reached);
+    return (value.isNull() || reached.equals(place.pointer())) && !decoder.mayBeUnset(value, place);
   }
 }

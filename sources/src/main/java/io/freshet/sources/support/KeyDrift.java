@@ -1,7 +1,6 @@
 package io.freshet.sources.support;
 
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -9,8 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class KeyDrift {
   private final GroupSpec group;
-  private final Supplier<Set<Integer>> guarded;
+  private final Set<Integer> hiding;
   private final JsonPath container;
   private final Map<FieldSpec, JsonPath> places;
 
@@ -34,26 +31,21 @@ public final class KeyDrift {
    */
   KeyDrift(
       GroupSpec group,
-      Supplier<Set<Integer>> guarded,
+      Set<Integer> hiding,
       JsonPath container,
       Map<FieldSpec, JsonPath> places,
       List<JsonPath> others) {
     this.group = group;
-    this.guarded = guarded;
+    this.hiding = hiding;
     this.container = container;
     this.places = places;
     others.forEach(path -> know(path.pointer()));
     places.values().forEach(place -> know(container.pointer().append(place.pointer())));
   }
 
-  /**
-   * The fields that can hide an item. Until an upgrade is finished, it refuses no more than release
-   * 0.5.0 did.
-   */
-  public static Supplier<Set<Integer>> guardedFields(
-      Configuration configuration, GroupSpec group, BooleanSupplier isSince06) {
-    return () ->
-        isSince06.getAsBoolean() ? configuration.hidingFields(group) : group.hideWhen().keySet();
+  /** Whether the mapping reads this place, or something within it, or is told to ignore it. */
+  public boolean knows(JsonPointer place) {
+    return known.contains(place);
   }
 
   private void know(JsonPointer pointer) {
@@ -66,7 +58,6 @@ public final class KeyDrift {
    * @throws InvalidInputException naming the field and the key
    */
   void check(JsonNode document) {
-    Set<Integer> hiding = guarded.get();
     JsonNode object = document.at(container.pointer());
     boolean hasAny =
         places.values().stream().anyMatch(place -> !object.at(place.pointer()).isMissingNode());

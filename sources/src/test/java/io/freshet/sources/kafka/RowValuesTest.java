@@ -10,6 +10,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.sources.support.JsonMapping;
+import io.freshet.sources.support.Statements;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +113,10 @@ class RowValuesTest {
   private RowValues under(String paths) {
     return new RowValues(
         configuration,
-        JsonMapping.read(Setting.root(paths), group, () -> configuration.hidingFields(group)));
+        JsonMapping.read(
+            Setting.root(paths),
+            group,
+            Statements.read(Setting.root(paths), configuration, group, () -> true)));
   }
 
   private Object get(Fields row, String field) {

@@ -28,8 +28,6 @@ class KeyDriftTest {
       {"id": 1, "fields": {"views": 3, "title": "rye", "creator_id": "ada", "publish_at": "2999-01-01T00:00:00Z"}}
       """;
 
-  private boolean isSince06 = true;
-
   @ParameterizedTest
   @ValueSource(strings = {"publish_at", "creator_id", "title"})
   void renamedBoundLinkOrInputIsRefused(String field) {
@@ -42,18 +40,12 @@ class KeyDriftTest {
     assertThat(read(EVENT.replace("views", "renamed")).get(0)).isNull();
   }
 
-  @Test
-  void theyAreEmptyAsBeforeUntilTheUpgradeIsFinished() {
-    isSince06 = false;
-    assertThat(read(EVENT.replace("title", "renamed")).get(1)).isNull();
-  }
-
   private Fields read(String event) {
     GroupSpec group = CONFIGURATION.group("catalog");
     return JsonMapping.read(
             Setting.root("{id: id}"),
             group,
-            KeyDrift.guardedFields(CONFIGURATION, group, () -> isSince06))
+            Statements.read(Setting.root("{id: id}"), CONFIGURATION, group, () -> true))
         .fieldsOf(Json.MAPPER.readTree(event));
   }
 }

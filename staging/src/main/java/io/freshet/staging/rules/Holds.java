@@ -52,6 +52,15 @@ public final class Holds {
         && (announced == null || !announced.isAfter(cell.sourceVersion()));
   }
 
+  /**
+   * Whether all that the cell owes is a hold of Freshet's own, which stands for no unread event.
+   */
+  static boolean holdsOnlyWhatWasRead(Cell cell) {
+    Version announced = announcedIn(cell);
+    boolean isOwn = cell.isInDoubt() || cell.mayBeTruncated() || cell.waitsForNextLife();
+    return isOwn && (announced == null || !announced.isAfter(cell.sourceVersion()));
+  }
+
   Decision withhold(Change.Withhold withhold) {
     if (withhold.stamp() <= 0) {
       return Decision.invalid("a hold needs a positive stamp");

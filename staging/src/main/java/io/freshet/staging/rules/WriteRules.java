@@ -98,6 +98,10 @@ public final class WriteRules {
 
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
+    return Omissions.decide(step, change, this::decideAsStated);
+  }
+
+  private Decision decideAsStated(Change change) {
     GroupSpec group = step.configuration().group(change.group());
     if (group == null || !step.edition().isSince06()) {
       return decideInOneUnit(change);

@@ -93,7 +93,7 @@ final class BatchNeeds {
   private Need needOf(Change change) {
     return switch (change) {
       // Only a resend is compared with the stored value, and a small one is in its row.
-      case Change.Put put when !inputs.get(put.group()) ->
+      case Change.Put put when !inputs.get(put.group()) && put.fields().unstated() == null ->
           put.fields().bytes().length <= Cell.MAX_INLINE_BYTES
               ? Need.row(put.id())
               : new Need(put.id(), put.group(), put.version());

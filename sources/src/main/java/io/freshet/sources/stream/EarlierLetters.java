@@ -1,0 +1,59 @@
+package io.freshet.sources.stream;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tells one replay whether a letter's item has an earlier letter that is still there. */
+final class EarlierLetters {
+  private final DeadLetters letters;
+
+  /** The hashes of the targets of the letters before the page, as far as they have been listed. */
+  private final Set<Long> left = new HashSet<>();
+
+  private String listedUpTo = "";
+  private List<Letter> page = List.of();
+  private boolean isListed;
+
+  EarlierLetters(DeadLetters letters) {
+    this.letters = letters;
+  }
+
+  /** Call it with each page, in the order of their positions. */
+  void turnTo(List<Letter> next) {
+    page = next;
+    isListed = false;
+  }
+
+  /**
+   * @param done the page's letters that have been replayed by now
+   */
+  boolean remain(Letter letter, Target target, List<Letter> done) throws InterruptedException {
+    listUpToThePage();
+    return left.contains(hashOf(target))
+        || page.stream()
+            .anyMatch(other ->
+                !other.withholdsNothing()
+                    && other.position().compareTo(letter.position()) < 0
+                    && other.target().equals(target)
+                    && !done.contains(other));
+  }
+
+  private void listUpToThePage() throws InterruptedException {
+    while (!isListed) {
+      List<Letter> before =
+          letters.list(listedUpTo, DeadLetters.PAGE).stream()
+              .filter(letter -> letter.position().compareTo(page.getFirst().position()) < 0)
+              .toList();
+      before.stream()
+          .filter(letter -> !letter.withholdsNothing())
+          .forEach(letter -> left.add(hashOf(letter.target())));
+      isListed = before.isEmpty();
+      listedUpTo = isListed ? listedUpTo : before.getLast().position();
+    }
+  }
+
+  private static long hashOf(Target target) {
+    return target.id().hash() * 31L + target.group();
+  }
+}
