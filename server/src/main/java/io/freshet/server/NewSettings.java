@@ -20,6 +20,9 @@ final class NewSettings {
 
   private static final List<Entry> SINCE_07 =
       List.of(
+          new Entry(
+              "paths.absent_is_null",
+              text -> text.findValues("paths").stream().anyMatch(it -> it.has("absent_is_null"))),
           ofASource("database"), //
           ofASource("unchecked"));
 

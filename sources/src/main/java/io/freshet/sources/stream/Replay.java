@@ -153,8 +153,6 @@ record Replay(
         failed.add(attempt);
       } else if (change == null || isOfARowThatIsGone(attempt, change)) {
         result.done().add(attempt.letter());
-      } else if (awaitsAnEarlierLetter(attempt, change, rows, result)) {
-        continue;
       } else if (change instanceof Change.Valued value && wasSwept(attempt, value, rows, imports)) {
         Row row = requireNonNull(rows.get(Target.of(value)));
         if (row.cell(value.group()).owed() == null) {
@@ -165,7 +163,7 @@ record Replay(
           sent.add(attempt);
           changes.add(attempt.reading().event().placed(toSend(attempt, removal, row)));
         }
-      } else {
+      } else if (!awaitsAnEarlierLetter(attempt, change, rows, result)) {
         Row row = requireNonNull(rows.get(Target.of(change)));
         if (!row.isDeleted() || !rivals.contains(attempt.letter())) {
           sent.add(attempt);
