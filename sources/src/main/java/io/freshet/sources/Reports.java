@@ -66,6 +66,7 @@ final class Reports {
         .setChanges(activity.changes())
         .setCaughtUp(activity.isCaughtUp())
         .setConfiguration(configuration)
+        .addAllProblems(activity.findings())
         .build();
   }
 
@@ -83,7 +84,14 @@ final class Reports {
       List<Line> own =
           lines.stream().filter(line -> line.node().equals(map.connectors().get(name))).toList();
       Long count = Task.await(requireNonNull(letters.get(name))).orElse(null);
-      statuses.add(merge(name, source.getValue().kind(), own, count));
+      SourceStatus status = merge(name, source.getValue().kind(), own, count);
+      // Until an upgrade is finished, no setting that would end such a note can be stored.
+      List<String> notes =
+          source.getValue().unchecked().stream()
+              .filter(_ -> deployment.context.isSince07())
+              .map(Source.Problem::toString)
+              .toList();
+      statuses.add(status.withRemarks(status.problems(), notes));
     }
     resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0L)));
     statuses.addAll(Task.await(leftSlots));
@@ -146,12 +154,13 @@ final class Reports {
             Comparator.comparing((Line line) -> line.entry().getState().equals("running"))
                 .thenComparing(line -> line.entry().getDetail().isEmpty()));
     return new SourceStatus(
-        name,
-        kind,
-        worst.node().toString(),
-        worst.entry().getState(),
-        worst.entry().getDetail(),
-        own.stream().mapToLong(line -> line.entry().getChanges()).sum(),
-        deadLetters);
+            name,
+            kind,
+            worst.node().toString(),
+            worst.entry().getState(),
+            worst.entry().getDetail(),
+            own.stream().mapToLong(line -> line.entry().getChanges()).sum(),
+            deadLetters)
+        .withRemarks(worst.entry().getProblemsList(), List.of());
   }
 }

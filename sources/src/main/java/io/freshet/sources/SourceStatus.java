@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param changes how many changes staging has acknowledged since it started on its node
  * @param deadLetters null while they cannot be counted
  * @param lagMs staging holds all of a connector's changes that are older; null if that is not known
+ * @param problems what needs an operator although its changes flow
+ * @param notes what an operator should know, though the cluster counts as healthy
  */
 public record SourceStatus(
     String name,
@@ -26,7 +28,9 @@ public record SourceStatus(
     long changes,
     @Nullable Long deadLetters,
     @Nullable Long lagMs,
-    List<OpenGap> gaps) {
+    List<OpenGap> gaps,
+    List<String> problems,
+    List<String> notes) {
 
   /**
    * @param closes whether viewers are refused because of it
@@ -42,14 +46,31 @@ public record SourceStatus(
       String detail,
       long changes,
       @Nullable Long deadLetters) {
-    this(name, kind, node, state, detail, changes, deadLetters, null, List.of());
+    this(
+        name,
+        kind,
+        node,
+        state,
+        detail,
+        changes,
+        deadLetters,
+        null,
+        List.of(),
+        List.of(),
+        List.of());
+  }
+
+  SourceStatus withRemarks(List<String> found, List<String> noted) {
+    return new SourceStatus(
+        name, kind, node, state, detail, changes, deadLetters, lagMs, gaps, found, noted);
   }
 
   /** With what replies say of it. It is running only if they know it to be current. */
   public SourceStatus with(SourceState known, @Nullable Long lagMillis, List<OpenGap> open) {
     if (known == SourceState.CURRENT || !isCurrent(this)) {
       String said = isCurrent(this) && !open.isEmpty() ? open.getFirst().reason() : detail;
-      return new SourceStatus(name, kind, node, state, said, changes, deadLetters, lagMillis, open);
+      return new SourceStatus(
+          name, kind, node, state, said, changes, deadLetters, lagMillis, open, problems, notes);
     }
     String why =
         open.isEmpty()
@@ -64,7 +85,9 @@ public record SourceStatus(
         changes,
         deadLetters,
         lagMillis,
-        open);
+        open,
+        problems,
+        notes);
   }
 
   /** Whether its changes flow, and staging has all but those of the last seconds. */

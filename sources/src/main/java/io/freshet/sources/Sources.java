@@ -54,6 +54,7 @@ import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +123,19 @@ public final class Sources implements AutoCloseable {
         Thread::startVirtualThread);
   }
 
+  /** Fails if a change brings a source that is not known to be right. It may contact servers. */
+  public static CompletableFuture<Void> requireChecked(
+      @Nullable Configuration present, Configuration next) {
+    return CompletableFuture.runAsync(
+        () -> {
+          Map<String, Source> earlier = present == null ? Map.of() : new Blocks(present).sources;
+          new Blocks(next)
+              .sources.forEach(
+                  (name, source) -> source.requireCheckedAfter(earlier.get(name), true));
+        },
+        Thread::startVirtualThread);
+  }
+
   public NewReads newReadsOf(Plan plan) {
     ClusterMap map = requireNonNull(view.map());
     return new NewReads(contextOf(map, plan.target()), map, plan);
@@ -135,7 +149,9 @@ public final class Sources implements AutoCloseable {
   public static Optional<InvalidInputException> refusalAsFirst(
       Configuration first, boolean mayAsk) {
     try {
-      new Blocks(first).sources.values().forEach(source -> source.requireDecidable(mayAsk));
+      Collection<Source> all = new Blocks(first).sources.values();
+      all.forEach(source -> source.requireDecidable(mayAsk));
+      all.forEach(source -> source.requireCheckedAfter(null, mayAsk));
       return Optional.empty();
     } catch (InvalidInputException refusal) {
       return Optional.of(refusal);
@@ -162,13 +178,18 @@ public final class Sources implements AutoCloseable {
     return findings;
   }
 
-  /** What {@link #check} cannot see under this configuration. */
-  public static List<Finding> unchecked(Configuration configuration) {
+  /**
+   * What {@link #check} cannot see under this configuration.
+   *
+   * @param isWaived whether to give the sources that say so themselves, or the others
+   */
+  public static List<Finding> unchecked(Configuration configuration, boolean isWaived) {
     List<Finding> findings = new ArrayList<>();
     new Blocks(configuration)
         .sources.forEach((name, source) ->
             source
                 .unchecked()
+                .filter(_ -> source.isWaived() == isWaived)
                 .ifPresent(it -> findings.add(new Finding(name, it.what(), it.fix()))));
     return findings;
   }

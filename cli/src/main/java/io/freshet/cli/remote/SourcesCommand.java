@@ -49,7 +49,7 @@ public final class SourcesCommand extends CommandGroup {
       description = "Example: freshet sources check freshet.yaml")
   @SuppressWarnings("NullAway.Init") // picocli sets the fields
   static final class Check implements Subcommand {
-    record Report(List<Finding> findings, List<Finding> unchecked) {}
+    record Report(List<Finding> findings, List<Finding> unchecked, List<Finding> waived) {}
 
     @Spec private CommandSpec spec;
 
@@ -64,17 +64,19 @@ public final class SourcesCommand extends CommandGroup {
       Configuration configuration = Configuration.parse(Files.readString(file));
       Sources.validate(configuration);
       List<Finding> findings = Sources.check(configuration);
-      List<Finding> unchecked = Sources.unchecked(configuration);
+      List<Finding> unchecked = Sources.unchecked(configuration, false);
+      List<Finding> waived = Sources.unchecked(configuration, true);
       boolean isSound = findings.isEmpty() && unchecked.isEmpty();
       PrintWriter out = spec.commandLine().getOut();
       if (json) {
-        out.println(Json.MAPPER.writeValueAsString(new Report(findings, unchecked)));
+        out.println(Json.MAPPER.writeValueAsString(new Report(findings, unchecked, waived)));
       } else {
         Stream.concat(findings.stream(), unchecked.stream())
             .forEach(finding ->
                 out.printf(
                     "%s: %s%n  Fix: %s%n",
                     finding.source(), TextTable.printable(finding.problem()), finding.fix()));
+        waived.forEach(note -> out.printf("Note: %s: %s%n", note.source(), note.problem()));
         if (isSound) {
           out.println("No problems found.");
         }

@@ -53,6 +53,11 @@ public final class StatusCommand extends RemoteCommand {
                 status.path("shards").size(),
                 status.path("configuration").asLong()));
     status.path("problems").forEach(problem -> say("  ! " + problem.asString()));
+    for (JsonNode source : status.path("sources")) {
+      for (JsonNode note : source.path("notes")) {
+        say("  Note on source %s: %s".formatted(source.path("name").asString(), note.asString()));
+      }
+    }
     if (status.path("partial").asBoolean()) {
       say(
           "  ! the figures leave out the shards that did not answer, or what a new leader cannot date");

@@ -1434,6 +1434,8 @@ components:
               reason: {type: string}
               since: {type: string}
               closes: {type: boolean, description: Whether searches and gets are refused because of it.}
+        problems: {type: array, items: {type: string}, description: What needs an operator although changes flow.}
+        notes: {type: array, items: {type: string}, description: "What an operator should know, though the cluster counts as healthy."}
     DeadLetter:
       type: object
       required: [source, position, reason, event, at]

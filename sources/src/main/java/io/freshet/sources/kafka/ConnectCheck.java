@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
@@ -44,13 +45,6 @@ final class ConnectCheck {
   ConnectCheck(Setting block) {
     block.allowOnly("url", "headers", "ca_file");
     address = HttpService.Address.read(block.get("url"), block, Duration.ofSeconds(10));
-  }
-
-  static Problem unchecked() {
-    return new Problem(
-        "Debezium's settings are unchecked. It loses changes unless its connector has "
-            + DebeziumSettings.needed(),
-        "give the source Kafka Connect's address, as in connect: {url: \"http://connect:8083\"}");
   }
 
   static String unanswered(IOException failure) {
@@ -348,6 +342,46 @@ final class ConnectCheck {
       }
     }
     return List.copyOf(written);
+  }
+
+  /**
+   * The names of the connectors that must run for changes to reach these topics.
+   *
+   * @param areShared whether several tables share a topic, so that no writer stands in for another
+   * @throws IOException also if a topic has none
+   */
+  Set<String> neededWriters(Secrets secrets, List<String> topics, boolean areShared)
+      throws IOException {
+    List<Connector> all = connectors(new HttpService(address, secrets));
+    Set<String> names = new LinkedHashSet<>();
+    for (String topic : topics) {
+      List<Connector> writers = writersAmong(all, topic);
+      if (writers.isEmpty()) {
+        throw new IOException("it has no Debezium connector that writes " + topic);
+      }
+      writers.forEach(writer -> names.add(writer.name()));
+      all.stream()
+          .filter(each -> areShared && !each.isStopped() && each.writtenTopics().contains(topic))
+          .forEach(writer -> names.add(writer.name()));
+    }
+    return names;
+  }
+
+  /** Says which of these connectors does not run, if any. */
+  Optional<String> idleAmong(Secrets secrets, Set<String> names) throws IOException {
+    JsonNode all = new HttpService(address, secrets).getBelow("/connectors?expand=status");
+    for (String name : names) {
+      JsonNode status = all.path(name).path("status");
+      if (!isRunning(status)) {
+        String state =
+            status.findValuesAsString("state").stream()
+                .filter(each -> !each.equals("RUNNING"))
+                .findFirst()
+                .orElse(all.has(name) ? "without a task" : "gone");
+        return Optional.of("Debezium's connector " + Names.quote(name) + " is " + state);
+      }
+    }
+    return Optional.empty();
   }
 
   boolean hasSeenWritersRun() {

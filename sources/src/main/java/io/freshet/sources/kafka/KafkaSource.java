@@ -415,6 +415,7 @@ public final class KafkaSource implements Source {
 
   @Override
   public Running start(Context cluster, Activity activity, Errands errands) {
+    Running taskWatch = TaskWatch.start(this, activity);
     Context view = viewOf(cluster, activity);
     Epochs epochs = Epochs.watch(view, this);
     Context context = epochs.before(view);
@@ -469,6 +470,7 @@ public final class KafkaSource implements Source {
       firstRead.close();
       asking.close();
       connectWatch.close();
+      taskWatch.close();
       mending.close();
       respelling.close();
       sweeps.interrupt();
@@ -510,9 +512,17 @@ public final class KafkaSource implements Source {
 
   @Override
   public Optional<Problem> unchecked() {
-    return isDebezium && connectCheck == null
-        ? Optional.of(ConnectCheck.unchecked())
-        : Optional.empty();
+    return upstream.unchecked();
+  }
+
+  @Override
+  public boolean isWaived() {
+    return upstream.isWaived();
+  }
+
+  @Override
+  public void requireCheckedAfter(@Nullable Source earlier, boolean mayAsk) {
+    upstream.requireCheckedAfter(earlier instanceof KafkaSource kafka ? kafka.upstream : null);
   }
 
   @Override

@@ -79,6 +79,21 @@ public interface Source {
     return Optional.empty();
   }
 
+  /** Whether its operator has said that it is to be trusted where it cannot be checked. */
+  default boolean isWaived() {
+    return false;
+  }
+
+  /**
+   * Refuses what this source newly takes on trust. It is asked only once the upgrade to release
+   * 0.7.0 is finished, since the remedies cannot be stored before.
+   *
+   * @param earlier the source of this name that is in force
+   * @param mayAsk whether it may contact servers
+   * @throws InvalidInputException naming the cause and the place
+   */
+  default void requireCheckedAfter(@Nullable Source earlier, boolean mayAsk) {}
+
   /**
    * Runs what it can of the connector's code, so that this node would take over quickly. It changes
    * nothing on the server, stages nothing, and does not disturb the running connector.
@@ -121,6 +136,11 @@ public interface Source {
 
   /** Something wrong on a server, and how to put it right. */
   record Problem(String what, String fix) {
+    @Override
+    public String toString() {
+      return what + "; " + fix;
+    }
+
     /** A problem if the field's type is none of those that the column can fill. */
     public static Optional<Problem> ofColumn(
         String column, String type, Predicate<FieldType> canFill, FieldSpec field) {

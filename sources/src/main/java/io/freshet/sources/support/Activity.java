@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
@@ -29,6 +30,14 @@ public final class Activity {
   /** As {@code SourceStatus} has them. */
   public record State(String name, String detail) {}
 
+  /**
+   * What is known of a program that carries changes from their origin to the source's log.
+   *
+   * @param ranUntilNanos null if it has never been seen to run
+   * @param trouble why that is no later
+   */
+  public record Relay(@Nullable Long ranUntilNanos, String trouble) {}
+
   private final String name;
   private final String kind;
   private final Secrets secrets = new Secrets();
@@ -38,6 +47,8 @@ public final class Activity {
   private boolean needsProof;
   private BooleanSupplier hasWorkLeft = () -> false;
   private @Nullable Long currentAsOfNanos;
+  private @Nullable Relay relay;
+  private List<String> findings = List.of();
   private String problem = "";
   private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
   private long loggedAt = System.nanoTime() - LOG_GAP_NANOS;
@@ -86,7 +97,7 @@ public final class Activity {
 
   public synchronized void problem(String text) {
     problems.increment();
-    problem = Ascii.truncate(secrets.redact(text), MAX_DETAIL_CHARS, "...");
+    problem = shown(text);
     problemAt = System.nanoTime();
     if (problemAt - loggedAt >= LOG_GAP_NANOS) {
       loggedAt = problemAt;
@@ -101,6 +112,11 @@ public final class Activity {
     }
     if (!needsProof || !state.name().equals("running")) {
       return state;
+    }
+    if (relay != null
+        && (relay.ranUntilNanos() == null
+            || System.nanoTime() - relay.ranUntilNanos() > SourceState.PROMISED.toNanos())) {
+      return new State("behind", relay.trouble());
     }
     Duration lag = provenLag();
     if (lag == null) {
@@ -147,9 +163,31 @@ public final class Activity {
    * snapshot, a sweep or a question stands between the two, even if live changes flow.
    */
   public synchronized OptionalLong wholeAsOfNanos() {
-    return currentAsOfNanos != null && state.name().equals("running") && !hasWorkLeft.getAsBoolean()
-        ? OptionalLong.of(currentAsOfNanos)
+    Long relayed = relay == null ? currentAsOfNanos : relay.ranUntilNanos();
+    return currentAsOfNanos != null
+            && relayed != null
+            && state.name().equals("running")
+            && !hasWorkLeft.getAsBoolean()
+        ? OptionalLong.of(relayed - currentAsOfNanos < 0 ? relayed : currentAsOfNanos)
         : OptionalLong.empty();
+  }
+
+  /** The source counts as current only as far as its relay has run. */
+  public synchronized void relayedBy(Relay known) {
+    relay = new Relay(known.ranUntilNanos(), shown(known.trouble()));
+  }
+
+  /** Replaces the problems that status shows although the source's changes flow. */
+  public synchronized void found(List<String> problemsNow) {
+    findings = problemsNow.stream().map(this::shown).toList();
+  }
+
+  public synchronized List<String> findings() {
+    return findings;
+  }
+
+  private String shown(String text) {
+    return Ascii.truncate(secrets.redact(text), MAX_DETAIL_CHARS, "...");
   }
 
   /** How long ago the source's log ended where staging has now got; null if that is not known. */

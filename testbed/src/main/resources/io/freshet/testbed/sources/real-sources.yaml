@@ -62,4 +62,6 @@ sources:
     topic: transcript
     group: transcript
     format: debezium
+    # The benchmark writes these events itself, so there is no database to ask.
+    unchecked: true
     paths: {version: after.version}

@@ -30,10 +30,10 @@ class EmptyTakedownsTest {
         written: {fields: {down: boolean}, hide_when: {down: true}}
         blocks: {fields: {region: keyword}, hide_when: {region: [world]}}
       sources:
-        catalog: {KAFKA, topic: catalog, group: catalog, format: debezium}
+        catalog: {KAFKA, topic: catalog, group: catalog, format: debezium, unchecked: true}
         plain: {KAFKA, topic: plain, group: plain}
-        captured: {KAFKA, topic: captured, group: captured, format: debezium}
-        blocks: {KAFKA, topic: blocks, group: blocks, format: debezium, many: true, paths: {id: after.video}}
+        captured: {KAFKA, topic: captured, group: captured, format: debezium, unchecked: true}
+        blocks: {KAFKA, topic: blocks, group: blocks, format: debezium, unchecked: true, many: true, paths: {id: after.video}}
       """;
   private static final String ROW =
       """

@@ -616,7 +616,7 @@ class RestoreTest {
       // The second partition stays quiet, so the sweep waits for it to show a later change.
       broker.createTopic("rows", 2);
       String source =
-          "sources: {cdc: {type: kafka, brokers: '%s', topic: rows, group: catalog, format: debezium}}"
+          "sources: {cdc: {type: kafka, brokers: '%s', topic: rows, group: catalog, format: debezium, unchecked: true}}"
               .formatted(broker.address());
       try (LocalCluster old = start("old", groups + source)) {
         Caller node = new Caller(old.url(0));

@@ -136,7 +136,8 @@ class StaleRepliesTest {
       producer.send(new ProducerRecord<>("quality", "a", event.formatted(900, 1))).get();
       producer.send(new ProducerRecord<>("quality", "a", event.formatted(5, 2))).get();
       List<JsonNode> times;
-      try (LocalCluster cluster = start("old", yaml(broker, ", format: debezium", "quality"))) {
+      try (LocalCluster cluster =
+          start("old", yaml(broker, ", format: debezium, unchecked: true", "quality"))) {
         Caller node = new Caller(cluster.url(0));
         importAll(node, export("a,1,ok"));
         eventually(() -> assertThat(savedTimes(node)).hasSize(2));
@@ -236,7 +237,7 @@ class StaleRepliesTest {
           groups:
             catalog: {fields: {state: keyword}, hide_when: {state: [taken_down]}}
           sources:
-            videos: {type: kafka, brokers: "%s", topic: videos, group: catalog, format: debezium}
+            videos: {type: kafka, brokers: "%s", topic: videos, group: catalog, format: debezium, unchecked: true}
           """
               .formatted(broker.address());
       try (LocalCluster cluster = start("only", yaml)) {

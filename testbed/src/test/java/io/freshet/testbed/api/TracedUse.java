@@ -76,7 +76,7 @@ final class TracedUse implements AutoCloseable {
           type: postgres
           url: '%s'
           tables: [{table: comments, group: comments, many: true, id: item}, {table: ratings, group: rating}]
-        replies: {type: kafka, brokers: '%s', topic: replies, format: debezium, group: replies, many: true, paths: {id: after.item}}
+        replies: {type: kafka, brokers: '%s', topic: replies, format: debezium, unchecked: true, group: replies, many: true, paths: {id: after.item}}
       """;
 
   private enum Kind {

@@ -382,7 +382,6 @@ class DebeziumSnapshotsTest extends KafkaFixture {
 
   @Test
   void silenceOfARunningDebeziumEndsTheWaitOfAllButAPardon() throws Exception {
-    connect.run();
     start(owner.replace("catalog", "verdict"));
     snapshot("y", "z");
     settle();

@@ -625,7 +625,7 @@ final class DebeziumTrial {
     for (String table : names) {
       groups.append("  %s: {%s}\n".formatted(table, groupOf(table)));
       sources.append(
-          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium%s%s}\n"
+          "  %s: {type: kafka, brokers: \"%s\", topic: %s, group: %1$s, format: debezium, unchecked: true%s%s}\n"
               .formatted(
                   table,
                   broker.address(),

@@ -83,7 +83,7 @@ class SpreadReadingTest {
       producer.flush();
       addSource(
           cluster,
-          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium}"
+          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium, unchecked: true}"
               .formatted(broker.address()));
       killAndRestart(cluster, awaitOtherReader(cluster, http));
 
@@ -103,7 +103,7 @@ class SpreadReadingTest {
       send(producer, "c", -1, "2", "false");
       addSource(
           cluster,
-          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium}"
+          "{type: kafka, brokers: '%s', topic: items, group: catalog, format: debezium, unchecked: true}"
               .formatted(broker.address()));
       expectCounts(http, 0, 1);
       send(producer, "t", 0, "0", "false");

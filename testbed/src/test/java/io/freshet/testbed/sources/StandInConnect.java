@@ -6,12 +6,19 @@ import io.freshet.model.json.Json;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
-/** A Kafka Connect with one Debezium connector, "db", whose committed offset a test sets. */
+/**
+ * A Kafka Connect with one Debezium connector, "db", whose committed offset a test sets. It runs,
+ * with settings that lose nothing.
+ */
 final class StandInConnect implements AutoCloseable {
+  private static final String LOSSLESS =
+      KafkaConnect.LOSSLESS.entrySet().stream()
+          .map(each -> ",'%s':'%s'".formatted(each.getKey(), each.getValue()))
+          .collect(Collectors.joining());
+
   private final AtomicLong asked = new AtomicLong();
   private final JsonServer server;
   private volatile String offsets = "";
-  private volatile String tasks = "";
 
   /** More settings of the connector, each after a comma. */
   volatile String settings = "";
@@ -23,8 +30,8 @@ final class StandInConnect implements AutoCloseable {
     server =
         new JsonServer(request -> {
           String reply =
-              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'status':{'tasks':[%s]},'topics':['%s']}}"
-                  .formatted(settings, tasks, topic);
+              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'status':{'tasks':[{'state':'RUNNING'}]},'topics':['%s']}}"
+                  .formatted(LOSSLESS + settings, topic);
           reply = connectors.isEmpty() ? reply : connectors;
           if (request.uri().endsWith("/offsets")) {
             reply = "{'offsets':[" + offsets + "]}";
@@ -37,15 +44,6 @@ final class StandInConnect implements AutoCloseable {
   /** To be added to a source's other settings. */
   String setting() {
     return ", connect: {url: '" + server.url() + "'}";
-  }
-
-  /** From now on the connector is running, with settings that lose nothing. */
-  void run() {
-    settings =
-        KafkaConnect.LOSSLESS.entrySet().stream()
-            .map(each -> ",'%s':'%s'".formatted(each.getKey(), each.getValue()))
-            .collect(Collectors.joining());
-    tasks = "{'state':'RUNNING'}";
   }
 
   void commit(String offset) {

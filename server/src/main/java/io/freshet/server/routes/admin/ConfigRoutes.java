@@ -161,7 +161,13 @@ public final class ConfigRoutes {
         given.sources().values().stream()
             .anyMatch(source -> source.path("schema_registry").has(SchemaRegistry.KEYS)),
         "schema_registry.keys");
-    return Sources.admit(backend.map().configuration(), given).thenApply(_ -> plan);
+    Configuration present = backend.map().configuration();
+    return Sources.admit(present, given)
+        .thenCompose(_ ->
+            backend.environment().level().isSince07()
+                ? Sources.requireChecked(present, given)
+                : CompletableFuture.<Void>completedFuture(null))
+        .thenApply(_ -> plan);
   }
 
   private void requireFinishIf(boolean isUsed, String setting) {

@@ -354,6 +354,7 @@ record ClusterStatus(
         String detail = source.detail().isEmpty() ? "" : ": " + source.detail();
         problems.add("source " + source.name() + " is " + state + detail);
       }
+      source.problems().forEach(found -> problems.add("source " + source.name() + ": " + found));
       if (source.deadLetters() == null) {
         problems.add("the dead letters of source " + source.name() + " cannot be counted");
       } else if (source.deadLetters() > 0) {

@@ -1,0 +1,98 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Activity.Relay;
+import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Task;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A topic is silent while Debezium is down, too. So a source with {@code connect} counts as current
+ * only as far as Kafka Connect has shown its connectors' tasks to run. Nothing is lost meanwhile,
+ * so replies name the source, and no search is refused.
+ */
+final class TaskWatch {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  /** An answer holds until the next is due, so that asking adds nothing to a source's lag. */
+  private static final long HOLDS_NANOS = PERIOD.multipliedBy(2).toNanos();
+
+  /** A task shows as running before it has sent what has piled up. It gets at most this long. */
+  private static final long CATCHING_UP_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** The connectors' settings are read for one in so many answers, and after each bad one. */
+  private static final int PERIODS_A_LISTING = 20;
+
+  private static final String UNANSWERED = "Kafka Connect has yet to show that Debezium runs";
+
+  private final KafkaSource source;
+  private final ConnectCheck connect;
+  private final Activity activity;
+  private Set<String> writers = Set.of();
+  private int listingDue;
+
+  private TaskWatch(KafkaSource source, ConnectCheck connect, Activity activity) {
+    this.source = source;
+    this.connect = connect;
+    this.activity = activity;
+  }
+
+  /** Call it before the topics are read. */
+  static Running start(KafkaSource source, Activity activity) {
+    ConnectCheck connect = source.connectCheck;
+    if (connect == null || !source.isDebezium) {
+      return () -> {};
+    }
+    activity.relayedBy(new Relay(null, UNANSWERED));
+    return Task.light(
+        "kafka-tasks-" + source.name, activity, new TaskWatch(source, connect, activity)::run);
+  }
+
+  private void run() throws InterruptedException {
+    @Nullable Long ranUntil = null;
+    @Nullable Long failedAt = null;
+    long trustedFrom = System.nanoTime();
+    while (true) {
+      long askedAt = System.nanoTime();
+      Optional<String> trouble = trouble();
+      if (trouble.isPresent()) {
+        failedAt = failedAt == null ? askedAt : failedAt;
+        long now = System.nanoTime();
+        trustedFrom = now + Math.min(now - failedAt, CATCHING_UP_NANOS);
+        activity.relayedBy(new Relay(ranUntil, trouble.get()));
+      } else if (askedAt - trustedFrom < 0) {
+        activity.relayedBy(new Relay(ranUntil, "Debezium has only just begun to run again"));
+      } else {
+        failedAt = null;
+        ranUntil = askedAt;
+        activity.relayedBy(new Relay(askedAt + HOLDS_NANOS, UNANSWERED));
+      }
+      Thread.sleep(PERIOD);
+    }
+  }
+
+  private Optional<String> trouble() {
+    try {
+      if (--listingDue <= 0) {
+        writers =
+            connect.neededWriters(activity.secrets(), source.topics, source.tables.size() > 1);
+        listingDue = PERIODS_A_LISTING;
+      }
+      Optional<String> idle = connect.idleAmong(activity.secrets(), writers);
+      if (idle.isPresent()) {
+        listingDue = 0;
+      }
+      return idle.map(what ->
+          what
+              + ", so no change arrives; read its status in Kafka Connect, and restart or resume it");
+    } catch (IOException | InvalidInputException e) {
+      listingDue = 0;
+      return Optional.of("Kafka Connect does not show that Debezium runs: " + Activity.describe(e));
+    }
+  }
+}
