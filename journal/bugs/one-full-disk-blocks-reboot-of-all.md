@@ -1,6 +1,6 @@
 # one-full-disk-blocks-reboot-of-all
 
-Status: open
+Status: fixed
 Rank: 2
 
 If all three nodes reboot while one disk has no free byte, the two sound nodes serve nothing. Nothing is lost.
@@ -15,12 +15,12 @@ By reading: a witness must fsync the asker's tenure before it answers (`DiskChec
 
 ## The fix
 
-None has been tried. The log needs room that is allocated beforehand for those records. A spare file that is deleted would lose the race with whatever fills the disk.
+A witness whose disk takes no writes answers from memory. [The journal entry](../failing-witness.md) says why that is safe. The first idea, room that is allocated beforehand, would not have helped a disk that hangs.
 
 ## The test
 
-`testbed/open-bugs/core/one-full-disk-blocks-reboot-of-all`, which is expected to fail.
+`FailingWitnessTest`, `RandomRebootsTest`, and the fault `reboot-beside-full-disk`.
 
 ## The cost
 
-None yet.
+It holds only from `upgrade finish` on. The sound nodes still wait if the bad disk alone holds the newest entry, and `status` then names that disk.

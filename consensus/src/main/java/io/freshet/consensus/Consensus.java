@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.google.common.base.Joiner;
 import com.google.protobuf.BoolValue;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.GroupState;
@@ -268,16 +267,18 @@ public final class Consensus {
 
   /** For an operator: whom this node and its peers wait for, and what is wrong with its disk. */
   public List<String> problems() {
-    SortedMap<NodeId, List<NodeId>> waiting = services.links().waitingPeers();
-    waiting.put(env.self(), awaitedWitnesses());
-    waiting.values().removeIf(List::isEmpty);
+    SortedMap<NodeId, Wait> waiting = services.links().waitingPeers();
+    // A disk that cannot save its tenure has asked nobody yet.
+    if (services.check().mayShowStamp() || !isDiskFailing()) {
+      waiting.put(env.self(), ownWait());
+    }
+    waiting.values().removeIf(Wait::isOver);
     List<String> problems = new ArrayList<>();
-    waiting.forEach((node, awaited) -> problems.add(describe(node, awaited)));
+    waiting.forEach((node, wait) -> problems.add(wait.describe(node)));
     if (isDiskFailing()) {
       problems.add(
-          "the disk of "
-              + env.self()
-              + " fails or does not finish its writes, so its replicas take none");
+          "the disk of %s fails or does not finish its writes, so its replicas take none: %s"
+              .formatted(env.self(), Wait.DISK_REMEDY));
     }
     problems.addAll(badStores());
     return problems;
@@ -293,12 +294,9 @@ public final class Consensus {
     return replicas.values().stream().map(GroupReplica::problem).filter(Objects::nonNull).toList();
   }
 
-  private static String describe(NodeId node, List<NodeId> awaited) {
-    String names = Joiner.on(" and ").join(awaited);
-    return ("node %s waits for %s, to be sure that its disk is no old copy: start %s. If that cannot"
-            + " be done and you know that the disk is current, run `freshet vouch --disk-is-current`"
-            + " with the --url of %s")
-        .formatted(node, names, names, node);
+  private Wait ownWait() {
+    List<NodeId> awaited = awaitedWitnesses();
+    return new Wait(awaited, awaited.stream().filter(services.check()::hasFailingDisk).toList());
   }
 
   /** The open replicas, by group. */
@@ -375,7 +373,7 @@ public final class Consensus {
   }
 
   private void showStamp() {
-    services.links().showStamp(peers(), awaitedWitnesses());
+    services.links().showStamp(peers(), ownWait());
   }
 
   /** A copy, since a replica's callers may open and remove groups when it calls back. */

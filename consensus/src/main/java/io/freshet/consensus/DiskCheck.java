@@ -1,5 +1,9 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.wire.Membership;
+import io.freshet.consensus.wire.LogEnd;
+import java.util.function.Function;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import io.freshet.consensus.wire.DiskState;
 import io.freshet.consensus.wire.GroupMessage;
@@ -35,14 +39,22 @@ import org.slf4j.LoggerFactory;
  * every other start takes a higher tenure, which witnesses fsync before they answer. If a copy of
  * the folder has run elsewhere meanwhile, each majority thus has a node that refuses this one. That
  * copy may only have waited, so a higher tenure alone condemns no disk: it voids the proof.
+ *
+ * <p>A witness whose disk takes no writes answers from memory. It revokes its own proof first, so
+ * it can forget the tenure only in a start that asks witnesses. Enough of those have fsynced the
+ * tenure, and tell it again. See journal/failing-witness.md.
  */
 final class DiskCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
 
   private static final int DISKS_KEPT_FOR_A_PEER = 4;
 
+  private static final Comparator<Stamp> BY_TENURE =
+      Comparator.comparingInt(Stamp::getVouches).thenComparingLong(Stamp::getTenure);
+
   private final Environment env;
   private final SharedLog log;
+  private final DiskProof proof;
   private final Testimony testimony;
   private final TreeMap<NodeId, PeerState.Builder> peers = new TreeMap<>();
 
@@ -57,8 +69,12 @@ final class DiskCheck {
   /** The first batch with which the disk is known to lack nothing, so that it deserves a proof. */
   private long currentFrom = Long.MAX_VALUE;
 
+  /** The first batch with which the disk holds every tenure that was confirmed from memory. */
+  private long savedFrom;
+
   DiskCheck(Environment env, SharedLog log, DiskProof proof) {
     this.env = env;
+    this.proof = proof;
     this.log = log;
     this.testimony = new Testimony(log);
     DiskState disk = log.disk();
@@ -75,7 +91,7 @@ final class DiskCheck {
             passed ? disk.getTenure() : tenureAfter(disk.getTenure()),
             disk.getCount());
     log.onDurable(batch -> {
-      if (batch >= currentFrom) {
+      if (batch >= Math.max(currentFrom, savedFrom)) {
         proof.renew(stamp.getDisk(), stamp.getTenure(), batch);
       }
     });
@@ -239,12 +255,54 @@ final class DiskCheck {
    * it shares with the peer and could lead. It completes once they and the tenure are fsynced.
    */
   CompletableFuture<Verdict> confirm(NodeId peer, Stamp shown) {
-    Verdict.Builder verdict =
-        Verdict.newBuilder().setRun(shown.getRun()).setTenure(shown.getTenure());
-    log.groups().stream()
-        .filter(group -> group.isVoter(env.self()) && group.nodes().anyMatch(peer::equals))
-        .forEach(group -> verdict.addEnds(group.end()));
-    return log.sync().thenApply(_ -> verdict.build());
+    Verdict verdict = confirmation(peer, shown, StoredGroup::end).build();
+    return log.sync().thenApply(_ -> verdict);
+  }
+
+  /** Whether the disk takes no writes, and every peer knows what an unsaved word is worth. */
+  boolean confirmsFromMemory() {
+    return log.isFailing() && env.level().isSince07();
+  }
+
+  Verdict confirmFromMemory(NodeId peer, Stamp shown) {
+    if (!log.isDurable(lastWrite)) {
+      savedFrom = lastWrite;
+      proof.revoke();
+    }
+    return confirmation(peer, shown, log::durableEnd).setUnsaved(true).build();
+  }
+
+  private Verdict.Builder confirmation(NodeId peer, Stamp shown, Function<StoredGroup, LogEnd> end) {
+    List<StoredGroup> shared =
+        log.groups().stream().filter(group -> group.nodes().anyMatch(peer::equals)).toList();
+    return Verdict.newBuilder()
+        .setRun(shown.getRun())
+        .setTenure(shown.getTenure())
+        .addAllEnds(shared.stream().filter(group -> group.isVoter(env.self())).map(end).toList())
+        .addAllPeers(
+            shared.stream()
+                .flatMap(StoredGroup::nodes)
+                .distinct()
+                .filter(node -> !node.equals(peer))
+                .flatMap(node -> Stream.ofNullable(peers.get(node)))
+                .map(PeerState.Builder::build)
+                .toList());
+  }
+
+  /** Takes from a witness the tenures of other peers that this node may have forgotten. */
+  private void recall(PeerState told) {
+    PeerState.Builder peer = peers.get(new NodeId(told.getAddress()));
+    if (peer == null) {
+      return;
+    }
+    for (Stamp seen : told.getSeenList().reversed()) {
+      int place = Iterables.indexOf(peer.getSeenList(), own -> own.getDisk() == seen.getDisk());
+      if (place < 0 && peer.getSeenCount() < DISKS_KEPT_FOR_A_PEER) {
+        peer.addSeen(0, seen);
+      } else if (place >= 0 && BY_TENURE.compare(seen, peer.getSeen(place)) > 0) {
+        peer.setSeen(place, seen);
+      }
+    }
   }
 
   /** Takes a peer's verdict on this disk, and returns whether it proves the disk old. */
@@ -262,6 +320,10 @@ final class DiskCheck {
     }
     if (verdict.getTenure() != stamp.getTenure()) {
       return false;
+    }
+    testimony.noteDisk(from, verdict.getUnsaved());
+    if (!passed) {
+      verdict.getPeersList().forEach(this::recall);
     }
     if (testimony.isFrom(from)) {
       testimony.amend(from, verdict.getEndsList());
@@ -298,12 +360,27 @@ final class DiskCheck {
     return (passed ? testimony.ahead(leaderless) : silentWitnesses()).distinct().sorted().toList();
   }
 
+  /** Whether a peer's last answer came from memory. */
+  boolean hasFailingDisk(NodeId witness) {
+    return testimony.hasFailingDisk(witness);
+  }
+
   private Stream<NodeId> silentWitnesses() {
+    return log.groups().stream().map(testimony::members).flatMap(this::silentAmong);
+  }
+
+  /**
+   * Those that have not answered must be too few to make a majority with this disk. Together with
+   * those that may forget its tenure, they must be too few to make one among themselves.
+   */
+  private Stream<NodeId> silentAmong(Membership members) {
     Predicate<NodeId> silent = node -> !node.equals(env.self()) && !testimony.isFrom(node);
-    return log.groups().stream()
-        .map(testimony::members)
-        .filter(members -> StoredGroup.isQuorum(members, silent.or(env.self()::equals)))
-        .flatMap(StoredGroup::nodes)
-        .filter(silent);
+    Predicate<NodeId> forgetful = node -> !node.equals(env.self()) && !testimony.isSavedBy(node);
+    if (StoredGroup.isQuorum(members, silent.or(env.self()::equals))) {
+      return StoredGroup.nodes(members).filter(silent);
+    }
+    return StoredGroup.isQuorum(members, forgetful)
+        ? StoredGroup.nodes(members).filter(forgetful)
+        : Stream.empty();
   }
 }

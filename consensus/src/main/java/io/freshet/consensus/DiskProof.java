@@ -41,4 +41,9 @@ final class DiskProof {
   void renew(long disk, long tenure, long batch) {
     note.write(ByteBuffer.allocate(BYTES).putLong(disk).putLong(tenure).putLong(batch).array());
   }
+
+  /** Makes the next start ask its witnesses, unless the note is renewed before then. */
+  void revoke() {
+    renew(0, 0, Long.MAX_VALUE);
+  }
 }

@@ -44,7 +44,7 @@ final class Links {
     boolean due;
   }
 
-  private record Wait(List<NodeId> awaited, long heardAt) {}
+  private record Heard(Wait told, long at) {}
 
   private static final long WAIT_LAPSES_NANOS = Limits.TICK.multipliedBy(6).toNanos();
 
@@ -59,7 +59,7 @@ final class Links {
   /** Who was heard while this disk waited. Some may have joined its groups in its absence. */
   private final Set<NodeId> callers = new TreeSet<>();
 
-  private final Map<NodeId, Wait> waits = new TreeMap<>();
+  private final Map<NodeId, Heard> waits = new TreeMap<>();
 
   /** The peers that were sent messages, and so a stamp, since the last {@link #showStamp}. */
   private final Set<NodeId> shown = new HashSet<>();
@@ -111,11 +111,10 @@ final class Links {
   }
 
   private void confirm(NodeId peer, Envelope envelope) {
-    waits.put(
-        peer,
-        new Wait(
-            envelope.getAwaitedList().stream().map(NodeId::new).toList(), env.loop().nanoTime()));
-    if (confirming.add(peer)) {
+    waits.put(peer, new Heard(Wait.toldIn(envelope), env.loop().nanoTime()));
+    if (check.confirmsFromMemory()) {
+      env.rpc().send(peer, VERDICT, check.confirmFromMemory(peer, envelope.getStamp()));
+    } else if (confirming.add(peer)) {
       check
           .confirm(peer, envelope.getStamp())
           .thenAccept(verdict -> {
@@ -126,12 +125,12 @@ final class Links {
   }
 
   /** For each peer that has lately said that it waits, whom it waits for. */
-  SortedMap<NodeId, List<NodeId>> waitingPeers() {
+  SortedMap<NodeId, Wait> waitingPeers() {
     long now = env.loop().nanoTime();
     waits
         .values()
-        .removeIf(wait -> wait.awaited().isEmpty() || now - wait.heardAt() > WAIT_LAPSES_NANOS);
-    return new TreeMap<>(Maps.transformValues(waits, Wait::awaited));
+        .removeIf(heard -> heard.told().isOver() || now - heard.at() > WAIT_LAPSES_NANOS);
+    return new TreeMap<>(Maps.transformValues(waits, Heard::told));
   }
 
   private void noteRoom(NodeId peer, Envelope envelope) {
@@ -168,27 +167,21 @@ final class Links {
 
   /**
    * Sends each peer an envelope, even an empty one, unless messages have taken a stamp there.
-   *
-   * @param awaited the peers that keep this node from running
    */
-  void showStamp(Set<NodeId> peers, List<NodeId> awaited) {
+  void showStamp(Set<NodeId> peers, Wait wait) {
     shown.retainAll(peers);
     if (!check.wantsVerdicts()) {
       callers.clear();
     }
     // A member that only a witness knows of may have no copy yet, and then never calls.
-    for (NodeId peer : Sets.union(Sets.union(peers, callers), new TreeSet<>(awaited))) {
+    for (NodeId peer : Sets.union(Sets.union(peers, callers), new TreeSet<>(wait.awaited()))) {
       if (!check.wantsVerdicts()
-          && awaited.isEmpty()
+          && wait.isOver()
           && check.mayShowStamp()
           && shown.remove(peer)) {
         continue;
       }
-      due(peer)
-          .envelope
-          .setChecking(check.wantsVerdicts())
-          .clearAwaited()
-          .addAllAwaited(awaited.stream().map(NodeId::address).toList());
+      wait.tellIn(due(peer).envelope.setChecking(check.wantsVerdicts()));
     }
     List.copyOf(outgoing.keySet()).forEach(this::due);
   }

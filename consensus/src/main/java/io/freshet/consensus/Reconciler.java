@@ -111,7 +111,12 @@ final class Reconciler {
       if (raft.isResponsive(learner)
           && raft.matchIndex(learner) >= appliedLastRound
           && hasMajority(Stream.concat(voters.stream(), Stream.of(learner)).toList())) {
-        return change(Kind.PROMOTE, learner);
+        // With two votes for one node, the loss of its next disk would cost the majority for good.
+        return voters.stream()
+            .filter(former -> former.node().equals(learner.node()))
+            .findAny()
+            .map(former -> change(Kind.REMOVE, former))
+            .orElseGet(() -> change(Kind.PROMOTE, learner));
       }
     }
     for (Map.Entry<NodeId, Standing> answer : answers.entrySet()) {

@@ -1,5 +1,10 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.wire.LogEnd;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -56,6 +61,13 @@ final class SharedLog {
   private final Counter fsyncs;
 
   private final TreeMap<String, StoredGroup> groups = new TreeMap<>();
+
+  /** The ends of the groups' logs as fsynced, and the groups that the open batch changes. */
+  private final Map<String, LogEnd> durableEnds = new HashMap<>();
+
+  private final Set<StoredGroup> changed = new HashSet<>();
+  private List<LogEnd> endsOnTheirWay = List.of();
+
   private DiskState disk = DiskState.getDefaultInstance();
   private boolean damaged;
   private boolean torn;
@@ -119,6 +131,8 @@ final class SharedLog {
     // No number is used again, or its receipt would speak of another frame.
     latest = Math.max(latest, receipted);
     durable = latest;
+    changed.forEach(group -> durableEnds.put(group.name(), group.end()));
+    changed.clear();
     position = Math.max(position, disk.getPosition());
     writtenPosition = position;
     segmentOfLastTurn = segments.isEmpty() ? 0 : segments.getLast().number();
@@ -147,12 +161,23 @@ final class SharedLog {
 
   private void apply(LogRecord record, Segment segment) {
     switch (record.getKindCase()) {
-      case STATE -> group(record.getState().getGroup()).apply(record.getState());
+      case STATE -> toChange(record.getState().getGroup()).apply(record.getState());
       case ENTRIES ->
-          group(record.getEntries().getGroup()).apply(record.getEntries(), segment.number());
+          toChange(record.getEntries().getGroup()).apply(record.getEntries(), segment.number());
       case DISK -> disk = record.getDisk();
       case KIND_NOT_SET -> throw new IllegalStateException("an empty record in " + segment.file());
     }
+  }
+
+  private StoredGroup toChange(String name) {
+    StoredGroup group = group(name);
+    changed.add(group);
+    return group;
+  }
+
+  /** Where a group's log ends on the disk. Every entry that this node acknowledged is before it. */
+  LogEnd durableEnd(StoredGroup group) {
+    return durableEnds.getOrDefault(group.name(), LogEnd.getDefaultInstance());
   }
 
   /** Whether recovery found that fsynced records are missing. */
@@ -256,6 +281,8 @@ final class SharedLog {
     segmentBytes += openBytes;
     openBytes = 0;
     open = null;
+    endsOnTheirWay = changed.stream().map(StoredGroup::end).toList();
+    changed.clear();
 
     long needed = segment.number();
     for (StoredGroup group : groups.values()) {
@@ -318,6 +345,7 @@ final class SharedLog {
     notePosition(frame);
     fsyncs.increment();
     durable = batch;
+    endsOnTheirWay.forEach(end -> durableEnds.put(end.getGroup(), end));
     onDurable.accept(batch);
     freeBytes = free;
     failing = false;

@@ -1,5 +1,7 @@
 package io.freshet.consensus;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.LogEnd;
 import io.freshet.consensus.wire.Membership;
@@ -28,12 +30,35 @@ final class Testimony {
   /** For each witness that has answered, the ends that this node's logs have yet to reach. */
   private final Map<NodeId, List<LogEnd>> unreached = new TreeMap<>();
 
+  /** The witnesses that have fsynced this disk's tenure. */
+  private final Set<NodeId> saved = new HashSet<>();
+
+  /** The witnesses whose disks took no writes when they last answered. */
+  private final Set<NodeId> failing = new HashSet<>();
+
   Testimony(SharedLog log) {
     this.log = log;
   }
 
   boolean isFrom(NodeId witness) {
     return unreached.containsKey(witness);
+  }
+
+  boolean isSavedBy(NodeId witness) {
+    return saved.contains(witness);
+  }
+
+  boolean hasFailingDisk(NodeId witness) {
+    return failing.contains(witness);
+  }
+
+  void noteDisk(NodeId witness, boolean fails) {
+    if (fails) {
+      failing.add(witness);
+    } else {
+      failing.remove(witness);
+      saved.add(witness);
+    }
   }
 
   void add(NodeId witness, List<LogEnd> ends) {
@@ -96,6 +121,8 @@ final class Testimony {
 
   void clear() {
     unreached.clear();
+    saved.clear();
+    failing.clear();
     review();
   }
 

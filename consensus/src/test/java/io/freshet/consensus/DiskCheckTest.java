@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import java.time.Duration;
 import static io.freshet.consensus.TestCluster.GROUP;
 import static io.freshet.consensus.TestCluster.id;
 import static java.time.Duration.ofSeconds;
@@ -368,5 +369,20 @@ class DiskCheckTest {
     cluster.start(rebooted);
     cluster.world.runFor(ofSeconds(5));
     assertThat(cluster.consensus(rebooted).awaitedWitnesses()).containsExactly(gone);
+  }
+
+  @Test
+  void nodeThatLosesItsDiskAgainAtAnyStepOfItsReturnStillRejoins() {
+    for (int millis = 0; millis < 2000; millis += 50) {
+      cluster = TestCluster.ofThree();
+      cluster.reconcile(cluster.founders);
+      NodeId wiped = cluster.followers().getFirst();
+      cluster.node(wiped).disk().wipe();
+      cluster.start(wiped);
+      cluster.world.runFor(Duration.ofMillis(millis));
+      cluster.node(wiped).disk().wipe();
+      cluster.start(wiped);
+      cluster.assertConverges();
+    }
   }
 }

@@ -6,7 +6,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.runtime.Disk;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.DiskImage;
 import java.util.List;
@@ -133,7 +132,7 @@ class DiskProofTest {
   void folderWhoseCopyHasRunOnAnotherMachineIsRefusedDespiteItsProof() {
     cluster.node(c).kill();
     DiskImage left = cluster.node(c).disk().copy();
-    byte[] memory = note(c).read();
+    byte[] memory = cluster.note(c).read();
     // On the other machine, b hears no more of it than its request for a verdict.
     cluster.node(c).crash();
     cluster.start(c);
@@ -145,7 +144,7 @@ class DiskProofTest {
 
     cluster.node(c).disk().restore(left);
     cluster.node(c).restart();
-    note(c).write(memory);
+    cluster.note(c).write(memory);
     restart(c);
     assertThat(cluster.consensus(c).awaitedWitnesses()).isEmpty();
     cluster.start(b);
@@ -153,9 +152,5 @@ class DiskProofTest {
     assertThat(electsALeader()).isFalse();
     cluster.start(a);
     cluster.assertConverges();
-  }
-
-  private Disk.Note note(NodeId node) {
-    return cluster.node(node).environment().disk().note("disk-proof-v1 " + node.address());
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -206,5 +207,10 @@ final class TestCluster {
 
   List<String> segments(NodeId id) {
     return node(id).disk().files().stream().filter(name -> name.startsWith("raft/log/")).toList();
+  }
+
+  /** The note by which a running node's next process may prove its disk. */
+  Disk.Note note(NodeId id) {
+    return node(id).environment().disk().note("disk-proof-v1 " + id.address());
   }
 }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults;
 
+import io.freshet.testbed.faults.strike.LoopDisk;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
@@ -88,7 +89,7 @@ public final class FaultsCommand implements Subcommand {
   @Option(
       names = "--small-disk",
       paramLabel = "DIR",
-      description = "A file system of 1 to 4 GiB that full-disk may fill.")
+      description = "A file system of 1 to 4 GiB that a fault may fill. Root needs none.")
   private @Nullable Path smallDisk;
 
   @Option(
@@ -172,8 +173,8 @@ public final class FaultsCommand implements Subcommand {
     if (wide && (separateRoles || fault.movesReplicas())) {
       return "another layout than --wide";
     }
-    if (fault == Fault.FULL_DISK && smallDisk == null) {
-      return "--small-disk";
+    if (needsLoopDisk(fault) && !LoopDisk.canBeMade()) {
+      return (fault.fillsADisk() ? "--small-disk, or " : "") + "root and Linux's loop devices";
     }
     if (fault.setsClocks() && !Clocks.canBeSet()) {
       return "libfaketime";
@@ -192,6 +193,11 @@ public final class FaultsCommand implements Subcommand {
         : null;
   }
 
+  /** Only a file system that the trial made itself is ever frozen. */
+  private boolean needsLoopDisk(Fault fault) {
+    return fault == Fault.REBOOT_BESIDE_HUNG_DISK || (fault.fillsADisk() && smallDisk == null);
+  }
+
   private Trial.Load load() {
     return new Trial.Load(seed, rate, items, Sets.complementOf(leftOut, Feature.class), workload);
   }
@@ -199,10 +205,22 @@ public final class FaultsCommand implements Subcommand {
   private boolean runLocal(Fault fault) throws IOException {
     say(fault + ", seed " + seed);
     Path folder = Files.createTempDirectory(dir, "faults-" + fault + "-").toRealPath();
-    Path small =
-        fault == Fault.FULL_DISK && smallDisk != null
-            ? Files.createTempDirectory(smallDisk, "faults-")
-            : null;
+    Trial.Result result;
+    if (needsLoopDisk(fault)) {
+      try (LoopDisk disk = new LoopDisk(folder)) {
+        result = runIn(folder, disk.folder(), fault);
+      }
+    } else if (fault.fillsADisk() && smallDisk != null) {
+      Path small = Files.createTempDirectory(smallDisk, "faults-");
+      result = runIn(folder, small, fault);
+      Disks.wipe(small);
+    } else {
+      result = runIn(folder, null, fault);
+    }
+    return report(fault.toString(), result, folder);
+  }
+
+  private Trial.Result runIn(Path folder, @Nullable Path small, Fault fault) throws IOException {
     Path first = fault.changesRelease() && earlier != null ? earlier.toRealPath() : null;
     List<String> roles =
         wide ? Nodes.Layout.WIDE : separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
@@ -214,11 +232,7 @@ public final class FaultsCommand implements Subcommand {
     Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
     LocalTrial trial =
         new LocalTrial(List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed);
-    boolean held = report(fault.toString(), trial.run(folder, this::say), folder);
-    if (small != null) {
-      Disks.wipe(small);
-    }
-    return held;
+    return trial.run(folder, this::say);
   }
 
   private boolean runRemote() throws IOException {

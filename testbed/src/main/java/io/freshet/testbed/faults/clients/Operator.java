@@ -96,15 +96,30 @@ public final class Operator {
         .asLong(0);
   }
 
-  /** Waits until some shard has had so many. A fence has each shard's sequence after a dot. */
+  /** Waits until some shard has had so many. */
   public void awaitChangesOfAShard(long changes) {
     await(
         "a shard to reach " + changes + " changes",
-        () ->
-            Pattern.compile("\\.(\\d+)")
-                .matcher(get("/v1/fence").path("fence").asString(""))
-                .results()
-                .anyMatch(sequence -> Long.parseLong(sequence.group(1)) >= changes));
+        () -> sequences(get("/v1/fence").path("fence").asString("")).stream().anyMatch(sequence -> sequence >= changes));
+  }
+
+  /** Waits until the load's writes have moved every shard on, and searches see them. */
+  public void awaitNewWritesServed() {
+    List<Long> before = sequences(awaitAnswer("/v1/fence").path("fence").asString());
+    await(
+        "new writes to be served",
+        () -> {
+          String fence = get("/v1/fence").path("fence").asString("");
+          List<Long> now = sequences(fence);
+          return now.size() == before.size()
+              && IntStream.range(0, now.size()).allMatch(at -> now.get(at) > before.get(at))
+              && http.get(http.pick(), "/v1/cut?wait_for=" + fence).isOk();
+        });
+  }
+
+  /** A fence has each shard's sequence after a dot. */
+  private static List<Long> sequences(String fence) {
+    return Pattern.compile("\\.(\\d+)").matcher(fence).results().map(sequence -> Long.parseLong(sequence.group(1))).toList();
   }
 
   /**

@@ -93,7 +93,7 @@ public final class Disks {
     run(List.of("prlimit", "--pid=" + pid, allowed ? "--fsize=unlimited:" : "--fsize=0:"));
   }
 
-  private static void run(List<String> command) throws IOException {
+  static void run(List<String> command) throws IOException {
     if (new ProcessBuilder(command).inheritIO().start().onExit().join().exitValue() != 0) {
       throw new CommandException(command + " failed, so the fault did not happen");
     }

@@ -53,6 +53,8 @@ public enum Fault {
   CRASH_IN_TRANSFER,
   FULL_DISK,
   FAILING_DISK,
+  REBOOT_BESIDE_FULL_DISK,
+  REBOOT_BESIDE_HUNG_DISK,
   ISOLATE_SHARD_LEADER,
   ISOLATE_CONTROL_LEADER,
   MUTE_LEADER,
@@ -93,6 +95,10 @@ public enum Fault {
     return EnumSet.of(
             CRASH_IN_MOVE, RESTART_DRAINED, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
         .contains(this);
+  }
+
+  public boolean fillsADisk() {
+    return this == FULL_DISK || this == REBOOT_BESIDE_FULL_DISK;
   }
 
   public boolean setsClocks() {

@@ -28,6 +28,7 @@ public final class Nemesis {
   private final Blows blows;
   private final Victims victims;
   private final DiskFaults disks;
+  private final RebootFaults reboots;
   private final StoreFaults stores;
   private final EventFaults events;
   private final SplitFaults splits;
@@ -52,6 +53,7 @@ public final class Nemesis {
     blows = new Blows(nodes, operator, notes, hold);
     victims = new Victims(nodes, operator, random);
     disks = new DiskFaults(nodes, blows, victims);
+    reboots = new RebootFaults(nodes, operator, blows, victims);
     stores = new StoreFaults(nodes, operator, blows, victims);
     events = new EventFaults(nodes, operator, blows, victims);
     splits = new SplitFaults(operator, blows, victims);
@@ -148,6 +150,8 @@ public final class Nemesis {
       }
       case CRASH_IN_TRANSFER -> disks.crashInTransfer();
       case FULL_DISK -> disks.fill();
+      case REBOOT_BESIDE_FULL_DISK -> reboots.besideFullDisk();
+      case REBOOT_BESIDE_HUNG_DISK -> reboots.besideHungDisk();
       case FAILING_DISK -> disks.failWrites();
       case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
       case ISOLATE_CONTROL_LEADER -> blows.partition(victims.controlLeader(), true, true);
