@@ -1,6 +1,6 @@
 # throttled-edit-holds-connectors-takedown
 
-Status: open
+Status: fixed
 Rank: 3
 
 With under 256 MiB of free disk, a connector's takedown waits behind its throttled edits until there is room. Replies say so.
@@ -15,12 +15,12 @@ A connector stages its stream in order. [The fix of full disks](edits-fill-all-d
 
 ## The fix
 
-None has been tried. The fix of full disks stays, since its bug stopped every takedown for good.
+A connector that is throttled for two seconds reads ahead, and hides the items of waiting takedowns and deletes. [The journal entry](../takedowns-behind-throttled-edits.md) has the options.
 
 ## The test
 
-`testbed/open-bugs/connectors/throttled-edit-holds-connectors-takedown`, which is expected to fail.
+`PostgresThrottledTest` and `KafkaThrottledTest`, against real servers.
 
 ## The cost
 
-None yet.
+While it is throttled, a source reads its backlog twice. PostgreSQL needs a spare slot.

@@ -1,22 +1,22 @@
 package io.freshet.consensus;
 
-import io.freshet.consensus.wire.Membership;
-import io.freshet.consensus.wire.LogEnd;
-import java.util.function.Function;
-import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import io.freshet.consensus.wire.DiskState;
 import io.freshet.consensus.wire.GroupMessage;
+import io.freshet.consensus.wire.LogEnd;
+import io.freshet.consensus.wire.Membership;
 import io.freshet.consensus.wire.PeerState;
 import io.freshet.consensus.wire.Stamp;
 import io.freshet.consensus.wire.Verdict;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -272,7 +272,8 @@ final class DiskCheck {
     return confirmation(peer, shown, log::durableEnd).setUnsaved(true).build();
   }
 
-  private Verdict.Builder confirmation(NodeId peer, Stamp shown, Function<StoredGroup, LogEnd> end) {
+  private Verdict.Builder confirmation(
+      NodeId peer, Stamp shown, Function<StoredGroup, LogEnd> end) {
     List<StoredGroup> shared =
         log.groups().stream().filter(group -> group.nodes().anyMatch(peer::equals)).toList();
     return Verdict.newBuilder()

@@ -127,9 +127,7 @@ final class Links {
   /** For each peer that has lately said that it waits, whom it waits for. */
   SortedMap<NodeId, Wait> waitingPeers() {
     long now = env.loop().nanoTime();
-    waits
-        .values()
-        .removeIf(heard -> heard.told().isOver() || now - heard.at() > WAIT_LAPSES_NANOS);
+    waits.values().removeIf(heard -> heard.told().isOver() || now - heard.at() > WAIT_LAPSES_NANOS);
     return new TreeMap<>(Maps.transformValues(waits, Heard::told));
   }
 
@@ -165,9 +163,7 @@ final class Links {
     outgoing.computeIfAbsent(to, _ -> new Outgoing()).envelope.addMessages(message);
   }
 
-  /**
-   * Sends each peer an envelope, even an empty one, unless messages have taken a stamp there.
-   */
+  /** Sends each peer an envelope, even an empty one, unless messages have taken a stamp there. */
   void showStamp(Set<NodeId> peers, Wait wait) {
     shown.retainAll(peers);
     if (!check.wantsVerdicts()) {
@@ -175,10 +171,7 @@ final class Links {
     }
     // A member that only a witness knows of may have no copy yet, and then never calls.
     for (NodeId peer : Sets.union(Sets.union(peers, callers), new TreeSet<>(wait.awaited()))) {
-      if (!check.wantsVerdicts()
-          && wait.isOver()
-          && check.mayShowStamp()
-          && shown.remove(peer)) {
+      if (!check.wantsVerdicts() && wait.isOver() && check.mayShowStamp() && shown.remove(peer)) {
         continue;
       }
       wait.tellIn(due(peer).envelope.setChecking(check.wantsVerdicts()));

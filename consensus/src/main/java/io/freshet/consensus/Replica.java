@@ -61,7 +61,8 @@ public interface Replica<M extends StateMachine<R>, R> {
    * Sets the nodes that should be the voters. While this replica leads, it works towards them one
    * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it
    * has caught up, and only then removes another, handing leadership over before it is removed
-   * itself. A node's own former replica is removed just before the promotion. Give every replica the current list, since any may come to lead.
+   * itself. A node's own former replica is removed just before the promotion. Give every replica
+   * the current list, since any may come to lead.
    */
   void reconcile(List<NodeId> desired);
 

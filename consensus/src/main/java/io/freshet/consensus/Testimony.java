@@ -1,15 +1,15 @@
 package io.freshet.consensus;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.consensus.wire.GroupMessage;
 import io.freshet.consensus.wire.LogEnd;
 import io.freshet.consensus.wire.Membership;
 import io.freshet.runtime.NodeId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

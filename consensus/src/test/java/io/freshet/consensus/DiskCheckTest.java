@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import java.time.Duration;
 import static io.freshet.consensus.TestCluster.GROUP;
 import static io.freshet.consensus.TestCluster.id;
 import static java.time.Duration.ofSeconds;
@@ -11,6 +10,7 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.DiskImage;
 import io.freshet.simulation.World;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -102,7 +102,9 @@ class FailingWitnessTest {
     assertThat(cluster.consensus(others.getFirst()).problems())
         .hasSize(2)
         .allSatisfy(problem ->
-            assertThat(problem).contains("the disk of " + leader, "free some").doesNotContain("start"));
+            assertThat(problem)
+                .contains("the disk of " + leader, "free some")
+                .doesNotContain("start"));
     cluster.node(leader).disk().heal();
     cluster.assertConverges();
   }

@@ -1,10 +1,10 @@
 package io.freshet.consensus;
 
-import io.freshet.runtime.Disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Journal.Position;
+import io.freshet.runtime.Disk;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;

@@ -8,6 +8,7 @@ import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.stream.EarlyHolds;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
@@ -15,6 +16,7 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Hurry;
+import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +68,7 @@ final class TopicReader {
   private final Gaps gaps;
   private final Failovers failovers;
   private final Sink sink;
+  private final TopicScout scout;
   private final LateRows lateRows;
   private final Bases bases;
 
@@ -111,7 +114,9 @@ final class TopicReader {
     this.checkpoint = checkpoint;
     this.sweeper = sweeper;
     this.gaps = gaps;
-    sink = new Sink(context, Origin.live(activity.name()), activity);
+    EarlyHolds earlyHolds = new EarlyHolds(context, activity);
+    scout = new TopicScout(source, activity, earlyHolds);
+    sink = new Sink(earlyHolds.keptIn(context), Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
     outages = new ConnectOutages(source, activity.secrets());
     movedRows = new MovedRows(source, MAX_WAITING_BYTES);
@@ -133,6 +138,7 @@ final class TopicReader {
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
+        Task _ = scout.start(sink::isThrottled, withheld::mayHide);
         lateRows;
         bases;
         lender;
@@ -144,6 +150,8 @@ final class TopicReader {
           && !behindSnapshot.mustReadAgain()
           && !movedRows.mustReadAgain()
           && !mustPollFewer) {
+        // Reading a row adopts its hold, which is then released if no change waits for it.
+        var _ = withheld.read(scout.follow(checkpoint.remembered()));
         List<Reading> readings = poll(topics, lender.hasLent() ? POLL_WHILE_LENDING : POLL);
         if (!mustPollFewer && readings.stream().anyMatch(movedRows::mayBeHalf)) {
           readings.addAll(poll(topics, POLL_FOR_INSERT));

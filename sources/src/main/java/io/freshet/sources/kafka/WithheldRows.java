@@ -8,6 +8,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.stream.EarlyHolds;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.stream.Target;
@@ -173,11 +174,7 @@ final class WithheldRows {
   private static boolean mayReplace(Reading reading, Cell cell) {
     LogOrder order = reading.event().orderIn(cell);
     Version version = reading.change() instanceof Change.Versioned named ? named.version() : null;
-    return order != null
-        && !order.isOvertaken(version)
-        && (version == null
-            || order.versionFor(version).isAfter(cell.sourceVersion())
-            || order.startsAgain(version));
+    return order != null && EarlyHolds.mayReplace(order, version, cell);
   }
 
   private void release(Collection<Target> targets) throws InterruptedException {

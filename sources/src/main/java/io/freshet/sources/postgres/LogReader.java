@@ -102,6 +102,7 @@ final class LogReader implements AutoCloseable {
             context,
             Origin.live(session.activity.name()).with(Atomicity.OWING_FAILURES),
             session.activity);
+    session.scout.lookAheadWhile(() -> sink.isThrottled() && continuity.isProven());
     relations = new Relations(session.tables);
     names = new TableNames(session);
     homes = new ChildHomes(session);

@@ -10,20 +10,24 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Announces the takedowns and deletes that wait behind a large transaction. It reads a temporary
- * copy of the slot from just past that commit, which the server reaches much sooner than it can
- * send the rows, and stops once {@link LogReader} has caught up.
+ * Announces the takedowns and deletes that wait behind a large transaction, or behind changes that
+ * staging keeps throttling. It reads a temporary copy of the slot, and stops once {@link LogReader}
+ * has caught up. It begins just past a large commit, which the server reaches much sooner than it
+ * can send the rows.
  *
  * <p>It stages no value, and no value rests on it. Its versions lie just below their transactions'
  * changes, which thus pay each debt.
@@ -32,6 +36,11 @@ final class Scout {
   static final int ROWS_OF_A_LARGE_TRANSACTION = 50_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Scout.class);
+  private static final long LOOK_MILLIS = 250;
+
+  /** A throttled reader's server is asked for a slot no more often. */
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
   private static final int MOST_CHANGES_AT_ONCE = 1000;
 
   /** It must leave a slot for a new epoch, and a sender for a standby. */
@@ -57,6 +66,7 @@ final class Scout {
   private final Connector connector;
   private final BlockingQueue<Long> largeCommits = new LinkedBlockingQueue<>();
   private volatile long reached = -1;
+  private volatile BooleanSupplier isThrottled = () -> false;
 
   Scout(Session session, Connector connector) {
     this.session = session;
@@ -67,34 +77,46 @@ final class Scout {
     largeCommits.add(commit);
   }
 
+  void lookAheadWhile(BooleanSupplier readerIsThrottled) {
+    isThrottled = readerIsThrottled;
+  }
+
   /** The position of the last commit that it has read. */
   long reached() {
     return reached;
   }
 
   void run() throws InterruptedException {
+    long triedAt = System.nanoTime() - RETRY.toNanos();
     while (true) {
-      long commit = largeCommits.take();
-      if (commit < Math.max(reached, session.watermark.acknowledged())) {
-        continue;
+      Long commit = largeCommits.poll(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+      long staged = session.watermark.acknowledged();
+      if (commit != null && commit >= Math.max(reached, staged)) {
+        tryToReadFrom(commit + 1);
+      } else if (isThrottled.getAsBoolean() && System.nanoTime() - triedAt > RETRY.toNanos()) {
+        triedAt = System.nanoTime();
+        tryToReadFrom(Math.max(reached + 1, staged));
       }
-      try {
-        readPast(commit);
-      } catch (SQLException e) {
-        if (Thread.interrupted()) {
-          throw new InterruptedException();
-        }
-        warn(session.activity.secrets().redact(Activity.describe(e)));
+    }
+  }
+
+  private void tryToReadFrom(long position) throws InterruptedException {
+    try {
+      readFrom(position);
+    } catch (SQLException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
       }
+      warn(session.activity.secrets().redact(Activity.describe(e)));
     }
   }
 
   private void warn(String why) {
     LOG.warn(
-        "takedowns of source {} wait behind a large transaction: {}", session.activity.name(), why);
+        "takedowns of source {} wait behind its other changes: {}", session.activity.name(), why);
   }
 
-  private void readPast(long commit) throws SQLException, InterruptedException {
+  private void readFrom(long position) throws SQLException, InterruptedException {
     Connection replication = connector.connectForReplication();
     try {
       if (Database.column(replication, HAS_ROOM).contains("f")) {
@@ -110,7 +132,7 @@ final class Scout {
           copy);
       ServerText text = session.catalog.text();
       LogStream stream =
-          new LogStream(replication, copy, commit + 1, connector.source.publication, text);
+          new LogStream(replication, copy, position, connector.source.publication, text);
       try (Task _ = Task.light("postgres-scout-status", session.activity, stream::keepAlive)) {
         read(stream);
       }

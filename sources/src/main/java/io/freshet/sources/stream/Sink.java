@@ -64,6 +64,7 @@ public final class Sink implements AutoCloseable {
   private final boolean ordersPardons;
 
   private final Context context;
+  private final Throttling throttling = new Throttling();
   private final Delivery delivery;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
@@ -77,7 +78,7 @@ public final class Sink implements AutoCloseable {
     configuration = context.configuration();
     ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(this::canBan);
     this.context = context;
-    delivery = new Delivery(context, origin, activity);
+    delivery = new Delivery(throttling.watch(context), origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
   }
@@ -166,6 +167,11 @@ public final class Sink implements AutoCloseable {
       }
     }
     sendIfFull();
+  }
+
+  /** Whether staging has throttled some batch for seconds. Any thread may call. */
+  public boolean isThrottled() {
+    return throttling.isLasting();
   }
 
   /** Whether staging holds a ban of this parent, or does not say so at once. */

@@ -1,6 +1,5 @@
 package io.freshet.testbed.faults;
 
-import io.freshet.testbed.faults.strike.LoopDisk;
 import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.Subcommand;
@@ -14,6 +13,7 @@ import io.freshet.testbed.faults.outside.Outside;
 import io.freshet.testbed.faults.strike.Clocks;
 import io.freshet.testbed.faults.strike.Disks;
 import io.freshet.testbed.faults.strike.Fault;
+import io.freshet.testbed.faults.strike.LoopDisk;
 import io.freshet.testbed.faults.strike.Nodes;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;

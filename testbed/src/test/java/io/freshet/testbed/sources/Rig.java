@@ -53,6 +53,8 @@ final class Rig implements AutoCloseable {
   final AtomicInteger largestBatch = new AtomicInteger();
   volatile Predicate<Origin> throttle = _ -> false;
   volatile Predicate<Change> tooLarge = _ -> false;
+  volatile Predicate<Change> lacksRoom = _ -> false;
+  volatile Runnable afterEachWrite = () -> {};
   volatile boolean roomForLetters = true;
   volatile int shardOfDebts;
   int level = Release.THIS.newestLevel();
@@ -140,6 +142,7 @@ final class Rig implements AutoCloseable {
                             ? WriteResult.refused(Outcome.THROTTLED, WriteResult.ITEM_TOO_LARGE)
                             : writeOne(configuration, origin, change))
                     .toList();
+            afterEachWrite.run();
             changes.stream().filter(_ -> origin.isAtomic()).forEach(afterEachChange);
             IntStream.range(0, changes.size())
                 .filter(i -> results.get(i).outcome() == Outcome.APPLIED)
@@ -148,6 +151,9 @@ final class Rig implements AutoCloseable {
           }
 
           private WriteResult writeOne(Configuration configuration, Origin origin, Change change) {
+            if (lacksRoom.test(change.unplaced())) {
+              return WriteResult.refused(Outcome.THROTTLED, "the disk is nearly full");
+            }
             WriteResult result =
                 super.write(configuration, origin, List.of(change)).join().getFirst();
             if (!origin.isAtomic()) {

@@ -100,7 +100,9 @@ public final class Operator {
   public void awaitChangesOfAShard(long changes) {
     await(
         "a shard to reach " + changes + " changes",
-        () -> sequences(get("/v1/fence").path("fence").asString("")).stream().anyMatch(sequence -> sequence >= changes));
+        () ->
+            sequences(get("/v1/fence").path("fence").asString("")).stream()
+                .anyMatch(sequence -> sequence >= changes));
   }
 
   /** Waits until the load's writes have moved every shard on, and searches see them. */
@@ -119,7 +121,11 @@ public final class Operator {
 
   /** A fence has each shard's sequence after a dot. */
   private static List<Long> sequences(String fence) {
-    return Pattern.compile("\\.(\\d+)").matcher(fence).results().map(sequence -> Long.parseLong(sequence.group(1))).toList();
+    return Pattern.compile("\\.(\\d+)")
+        .matcher(fence)
+        .results()
+        .map(sequence -> Long.parseLong(sequence.group(1)))
+        .toList();
   }
 
   /**

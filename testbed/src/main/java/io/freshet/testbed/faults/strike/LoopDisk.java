@@ -45,7 +45,9 @@ public final class LoopDisk implements AutoCloseable {
   /** A process that waits for a frozen file system cannot even be killed, so it is thawed first. */
   private void remove() {
     try {
-      Disks.run(List.of("sh", "-c", "fsfreeze --unfreeze \"$0\"; umount --lazy \"$0\"", folder.toString()));
+      Disks.run(
+          List.of(
+              "sh", "-c", "fsfreeze --unfreeze \"$0\"; umount --lazy \"$0\"", folder.toString()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

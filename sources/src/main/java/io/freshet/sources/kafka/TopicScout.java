@@ -1,0 +1,120 @@
+package io.freshet.sources.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.sources.stream.EarlyHolds;
+import io.freshet.sources.stream.Reading;
+import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Task;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads ahead of a reader that staging keeps throttling, and hides the items whose takedowns and
+ * deletes wait in the topic. It stages no value and moves no offset, so the reader still takes
+ * every event in its turn.
+ */
+final class TopicScout {
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  private final KafkaSource source;
+  private final Activity activity;
+  private final EarlyHolds holds;
+
+  /** The reader has staged every event before these. */
+  private volatile Map<TopicPartition, OffsetAndMetadata> staged = Map.of();
+
+  /** Only its own thread uses these. */
+  private final Map<TopicPartition, Long> scouted = new HashMap<>();
+
+  private long followedAt = System.nanoTime() - PERIOD.toNanos();
+
+  TopicScout(KafkaSource source, Activity activity, EarlyHolds holds) {
+    this.source = source;
+    this.activity = activity;
+    this.holds = holds;
+  }
+
+  Task start(BooleanSupplier isThrottled, Predicate<Reading> hides) {
+    return Task.heavy(
+        "kafka-scout",
+        activity,
+        () -> {
+          while (true) {
+            Thread.sleep(PERIOD);
+            // A child's event does not say which item it belongs to by now.
+            if (isThrottled.getAsBoolean() && !staged.isEmpty() && !source.group.isOfChildRows()) {
+              readWhile(isThrottled, hides);
+            }
+          }
+        });
+  }
+
+  /**
+   * Takes the offsets that the reader has staged, on its thread.
+   *
+   * @return the rows whose takedowns it has passed, and which may have holds left
+   */
+  List<Target> follow(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    if (System.nanoTime() - followedAt < PERIOD.toNanos()) {
+      return List.of();
+    }
+    followedAt = System.nanoTime();
+    staged = Map.copyOf(offsets);
+    Map<Long, Long> byStream = new HashMap<>();
+    if (!holds.isEmpty()) {
+      offsets.forEach((partition, at) -> byStream.put(streamOf(partition, at), at.offset()));
+    }
+    return holds.takePassed(byStream);
+  }
+
+  private void readWhile(BooleanSupplier isThrottled, Predicate<Reading> hides)
+      throws InterruptedException {
+    Map<TopicPartition, OffsetAndMetadata> starts = staged;
+    // Events that have expired meanwhile are the reader's to report.
+    KafkaConsumer<byte[], byte[]> consumer =
+        source.connectAlone(activity.secrets(), Map.of("auto.offset.reset", "earliest"));
+    try {
+      consumer.assign(starts.keySet());
+      starts.forEach((partition, at) ->
+          consumer.seek(partition, Math.max(at.offset(), scouted.getOrDefault(partition, 0L))));
+      while (isThrottled.getAsBoolean()) {
+        ConsumerRecords<byte[], byte[]> records = consumer.poll(PERIOD);
+        List<Reading> hiding = new ArrayList<>();
+        for (TopicPartition partition : records.partitions()) {
+          long stream = streamOf(partition, requireNonNull(starts.get(partition)));
+          for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+            read(record, stream).parts().stream().filter(hides).forEach(hiding::add);
+          }
+        }
+        holds.place(hiding);
+        records.nextOffsets().forEach((partition, next) -> scouted.put(partition, next.offset()));
+      }
+    } finally {
+      KafkaSource.close(consumer);
+    }
+  }
+
+  private Reading read(ConsumerRecord<byte[], byte[]> record, long stream) {
+    KafkaEvent.Past past =
+        new KafkaEvent.Past(stream, 0, 0, 0, KafkaEvent.Past.NO_HOLE, false, false);
+    KafkaEvent event = KafkaEvent.of(record, past, source.group.lookup() != null);
+    return source.reader.read(
+        source.framing.translated(event, record.timestamp(), activity.secrets()));
+  }
+
+  private static long streamOf(TopicPartition partition, OffsetAndMetadata at) {
+    return Bookmark.streamOf(Bookmark.parse(at.metadata()).life(), partition.partition());
+  }
+}
