@@ -43,6 +43,12 @@ public enum Doubt {
   LOSSY_SETTINGS("lossy-settings", false),
   /** It had such settings, and what they lost has not been read since. */
   LOST_BY_SETTINGS("lost-by-settings", false),
+  /** Rows or changes may never have reached a topic, and no comparison has shown otherwise yet. */
+  UNCOMPARED("uncompared", false),
+  /** A source's takedowns and deletes were not compared with its database in time. */
+  OVERDUE("comparison-overdue", false),
+  /** A takedown or a delete stands, though a comparison has found that its table lacks it. */
+  CONTRADICTED("contradicted", false),
   /** Debezium has started over, and so may have skipped changes. */
   STARTED_OVER("unended-snapshot", false);
 
@@ -97,6 +103,9 @@ public enum Doubt {
       case FIRST_READ, FIRST_READ_OF_BLOCKS ->
           new Rule(Closes.THOSE_THAT_CAN_HIDE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
       case CATCHING_UP -> new Rule(Closes.NONE, Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);
+      case UNCOMPARED ->
+          new Rule(Closes.NONE, Proof.RELOAD, Proof.WHOLE_READ, Proof.OPERATORS_WORD);
+      case OVERDUE, CONTRADICTED -> new Rule(Closes.NONE, Proof.CLEAN_SCAN);
       case STARTED_OVER -> new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
     };
   }

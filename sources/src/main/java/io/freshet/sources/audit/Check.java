@@ -3,6 +3,7 @@ package io.freshet.sources.audit;
 import io.freshet.sources.support.Running;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one group with its source, a page at a time. Any thread may call. */
@@ -28,6 +29,11 @@ public interface Check extends Running {
 
   /** How many values a second the background audit may ask for; 0 if it is switched off. */
   int perSecond();
+
+  /** How far it has come, if it runs by itself and not as a background audit. */
+  default Optional<AuditStatus> ownStatus() throws InterruptedException {
+    return Optional.empty();
+  }
 
   /** Compares about so many values, and repairs those that differ. */
   Page page(Place place, int rows, Mode mode) throws InterruptedException, SQLException;

@@ -67,6 +67,7 @@ public final class SourceAudits implements Running {
     List<AuditStatus> statuses = new ArrayList<>();
     for (Map.Entry<Integer, Check> check : checks.entrySet()) {
       GroupSpec group = group(check.getKey());
+      check.getValue().ownStatus().ifPresent(statuses::add);
       if (check.getValue().perSecond() > 0) {
         AuditProgress progress =
             Objects.requireNonNullElseGet(
@@ -94,7 +95,7 @@ public final class SourceAudits implements Running {
   public Answer page(@Nullable String cursor) throws InterruptedException {
     if (checks.isEmpty()) {
       throw new InvalidInputException(
-          "no group has a lookup or a PostgreSQL table, so no source can be read back");
+          "no group has a lookup or a PostgreSQL table, and no source has a `database`, so no source can be read back");
     }
     if (isRestoring()) {
       throw new InvalidInputException(

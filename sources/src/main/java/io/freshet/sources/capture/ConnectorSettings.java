@@ -37,7 +37,7 @@ public record ConnectorSettings(String name, Map<String, String> all) {
     return all.getOrDefault(key, unset).strip();
   }
 
-  List<String> list(String key) {
+  public List<String> list(String key) {
     return LIST.splitToList(get(key, ""));
   }
 
@@ -56,7 +56,7 @@ public record ConnectorSettings(String name, Map<String, String> all) {
   }
 
   /** Debezium's patterns match whole names, in any case. */
-  static boolean anyMatches(List<String> patterns, String name) {
+  public static boolean anyMatches(List<String> patterns, String name) {
     try {
       return patterns.stream()
           .anyMatch(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Asks Kafka Connect about the Debezium connectors that fill a source's topics. */
 final class ConnectCheck {
@@ -183,6 +184,33 @@ final class ConnectCheck {
     } catch (IOException | InvalidInputException e) {
       return List.of();
     }
+  }
+
+  /** What each writer of the topic has committed; a missing node for one that has not yet. */
+  List<JsonNode> offsetsOf(Secrets secrets, String topic) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    List<JsonNode> offsets = new ArrayList<>();
+    for (Connector writer : requireWriters(connect, topic)) {
+      if (!hasOffset(connect, writer, topic, (_, _, offset) -> offsets.add(offset))) {
+        offsets.add(MissingNode.getInstance());
+      }
+    }
+    return offsets;
+  }
+
+  /** As {@link #topicsBeside}, with these topics, and also if Connect tracks none. */
+  Set<String> topicsOfChanges(Secrets secrets, List<String> topics) throws IOException {
+    HttpService connect = new HttpService(address, secrets);
+    Set<String> written = new LinkedHashSet<>(topics);
+    for (String topic : topics) {
+      for (Connector writer : requireWriters(connect, topic)) {
+        if (!writer.isRunning()) {
+          throw new IOException(writer.name() + " does not run");
+        }
+        writer.writtenTopics().stream().filter(writer.tables()::captures).forEach(written::add);
+      }
+    }
+    return written;
   }
 
   private interface OffsetTest {

@@ -1,9 +1,16 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
+import io.freshet.model.Proof;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.compare.Comparer;
+import io.freshet.sources.compare.Comparisons;
+import io.freshet.sources.compare.Subject;
 import io.freshet.sources.resolve.LookupReload;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
@@ -11,23 +18,106 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.FirstReads.Word;
 import io.freshet.sources.support.ReadScope;
+import io.freshet.sources.support.Running;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Kafka source's part in the {@link FirstReads}, as topics have no order among each other.
  *
  * @param group the one that it fills, as items have it
+ * @param comparer null unless the source has a database, whose table is then the only proof
  */
-record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity activity) {
+record FirstRead(
+    KafkaSource source,
+    GroupSpec group,
+    Context context,
+    Activity activity,
+    @Nullable Comparer comparer)
+    implements Running {
+  private static final String UNCOPIED = "uncopied";
+
+  /**
+   * @param ofEvents the context in which the source writes
+   */
+  static FirstRead start(
+      KafkaSource source,
+      GroupSpec group,
+      Context cluster,
+      Context ofEvents,
+      Activity activity,
+      Sweeper sweeper) {
+    Comparer comparer = null;
+    if (source.comparisons != null) {
+      Subject subject =
+          new Subject(
+              cluster,
+              ofEvents,
+              activity,
+              source.group,
+              group,
+              requireNonNull(source.upstream.login()),
+              () -> new ComparedTopics(source, ofEvents, activity, sweeper));
+      comparer = new Comparer(subject, source.comparisons, source.topics);
+    }
+    return new FirstRead(source, group, cluster, activity, comparer);
+  }
 
   /** Returns once the source may read its topics. */
   void awaitTurn() throws InterruptedException {
     noteEarlierReleasesRead();
-    if (group.id() == context.configuration().owner()
-        && checkpoints().load(context.clusterId()).offsets().isEmpty()) {
-      reads().await(awaited -> activity.enter("starting", awaited));
+    if (comparer != null) {
+      comparer.prepare();
+    } else if (source.isDebezium) {
+      Comparisons.forget(context, activity, group.id());
+    }
+    if (checkpoints().load(context.clusterId()).offsets().isEmpty()) {
+      if (group.id() == context.configuration().owner()) {
+        reads().await(awaited -> activity.enter("starting", awaited));
+      }
+      if (source.isDebezium && comparer == null && !canHide() && context.isSince07()) {
+        nameIfUncopied();
+      }
+    }
+  }
+
+  /**
+   * Missing rows of a group that cannot hide close nothing, but must not pass for a whole table.
+   */
+  private void nameIfUncopied() throws InterruptedException {
+    try (TopicScan scan = new TopicScan(source, activity.secrets())) {
+      String lack = UncopiedTopics.lackIn(source, scan, activity);
+      if (lack != null) {
+        String reason =
+            "%s, so rows may be missing. Give the source `connect` and `database`, have Debezium take a new initial snapshot, or run `freshet import --complete --fence`. %s"
+                .formatted(lack, FirstReadGaps.vouching(source.name));
+        context.gaps().open(Doubt.UNCOMPARED, source.name, group.id(), UNCOPIED, reason);
+      }
+    }
+  }
+
+  /** The topics may yet show a whole snapshot from before that gap was opened. */
+  private void endIfCopied(Sweeper sweeper) throws InterruptedException {
+    sweeper.awaitOtherPartitions();
+    try (ReadProof proof = new ReadProof(this, sweeper)) {
+      for (Backoff backoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+          ;
+          backoff.sleep()) {
+        List<Gap> open =
+            context.gaps().of(source.name, Doubt.UNCOMPARED).stream()
+                .filter(gap -> gap.cause().endsWith(UNCOPIED))
+                .toList();
+        if (open.isEmpty()) {
+          return;
+        }
+        if (proof.look() == null) {
+          context.awaitSearchable(group.id());
+          context.gaps().end(Proof.WHOLE_READ, group.id(), open);
+        }
+      }
     }
   }
 
@@ -40,6 +130,9 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   /** Notes when the group has been read to its end. */
   void follow(Sweeper sweeper) throws InterruptedException {
+    if (source.isDebezium && comparer == null && !canHide()) {
+      endIfCopied(sweeper);
+    }
     if (group.id() == context.configuration().owner()) {
       return;
     }
@@ -124,6 +217,13 @@ record FirstRead(KafkaSource source, GroupSpec group, Context context, Activity 
 
   private boolean canHide() {
     return FirstReadGaps.canHide(context.configuration(), group);
+  }
+
+  @Override
+  public void close() {
+    if (comparer != null) {
+      comparer.close();
+    }
   }
 
   FirstReads reads() {

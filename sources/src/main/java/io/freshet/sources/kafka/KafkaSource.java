@@ -12,8 +12,12 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.sources.audit.Check;
 import io.freshet.sources.children.ChildCopier;
 import io.freshet.sources.children.StrayCopies;
+import io.freshet.sources.compare.ComparisonCheck;
+import io.freshet.sources.compare.Comparisons;
+import io.freshet.sources.compare.Schedule;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;
 import io.freshet.sources.stream.ImportedRow;
@@ -142,6 +146,10 @@ public final class KafkaSource implements Source {
   final boolean isDebezium;
   final @Nullable ConnectCheck connectCheck;
   final Upstream upstream;
+
+  /** Null unless it is compared with its database. */
+  final @Nullable Schedule comparisons;
+
   final String name;
 
   /** The most that may read its partitions at once. */
@@ -207,6 +215,10 @@ public final class KafkaSource implements Source {
     mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
     upstream = new Upstream(block, topics, tables, connectCheck);
+    comparisons =
+        upstream.login() != null && connectCheck != null
+            ? Schedule.of(block.get("database"))
+            : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
     lacksLives = !OtherWritersValues.groupsExposedBy(this, configuration).isEmpty();
@@ -445,7 +457,7 @@ public final class KafkaSource implements Source {
             new OldSpellings(this, cluster, activity)::withhold);
     StrayCopies strays = new StrayCopies(cluster, filled, activity);
     Task mending = Task.heavy("kafka-children-" + name, activity, strays::removeOnce);
-    FirstRead first = new FirstRead(this, filled, cluster, activity);
+    FirstRead first = FirstRead.start(this, filled, cluster, context, activity, sweeper);
     Task topicReader =
         Task.heavy(
             "kafka-" + name,
@@ -468,6 +480,7 @@ public final class KafkaSource implements Source {
     Task firstRead = Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
     return () -> {
       firstRead.close();
+      first.close();
       asking.close();
       connectWatch.close();
       taskWatch.close();
@@ -480,6 +493,13 @@ public final class KafkaSource implements Source {
       gapWatch.close();
       idWatch.close();
     };
+  }
+
+  @Override
+  public Optional<Check> audit(Context context, GroupSpec audited, Activity activity) {
+    return comparisons == null || audited.lookup() != null
+        ? Optional.empty()
+        : Optional.of(new ComparisonCheck(context, name, audited));
   }
 
   @Override
@@ -677,6 +697,9 @@ public final class KafkaSource implements Source {
       return;
     }
     if (!isUnproven && !isAsking && ReuseOfIds.keepLifelessValues(context, this)) {
+      return;
+    }
+    if (!isUnproven && !isAsking && Comparisons.resume(context, name)) {
       return;
     }
     if (!isUnproven && !isAsking && new ConnectWatch(this, context).vouchAhead()) {

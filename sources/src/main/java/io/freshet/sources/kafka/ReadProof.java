@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import io.freshet.model.Gap;
+import io.freshet.sources.compare.Comparer;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.ReadScope;
 import java.io.IOException;
@@ -60,6 +61,11 @@ final class ReadProof implements AutoCloseable {
 
   /** Null once staging has every row. */
   @Nullable Lack look() throws InterruptedException {
+    Comparer comparer = read.comparer();
+    if (comparer != null) {
+      String lack = comparer.lackSince(read.reads().gapsOf(source.name, read.group()));
+      return lack == null ? null : Lack.forNow(lack, "That ends by itself");
+    }
     if (source.isDebezium) {
       ConnectCheck connect = source.connectCheck;
       if (connect != null) {

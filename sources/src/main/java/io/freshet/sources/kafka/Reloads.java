@@ -6,6 +6,7 @@ import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
+import io.freshet.sources.compare.Comparisons;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LookupReload;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,18 @@ record Reloads(
     return !openGaps(COMPACTION_GAP).isEmpty() && isWholeInTopics();
   }
 
+  /**
+   * A source with a database need not infer from its topics which rows are gone, and asks nobody.
+   * This names it until it was compared, and says whether it is such a source.
+   */
+  boolean leavesToComparison(String doubt) throws InterruptedException {
+    if (source.comparisons != null) {
+      Comparisons.doubt(
+          context, source.name, source.group.id(), UUID.randomUUID().toString(), doubt);
+    }
+    return source.comparisons != null;
+  }
+
   /** Each reads its rows again, since a yes may come long after its question. */
   void settleApproved(SnapshotLog log) throws InterruptedException {
     if (questions.isOpen(source.group.name())) {
@@ -92,6 +106,9 @@ record Reloads(
   }
 
   void fromCompactedTopics(boolean approved) throws InterruptedException {
+    if (leavesToComparison(COMPACTED)) {
+      return;
+    }
     List<Gap> mended = openGaps(COMPACTION_GAP);
     try (TopicReload topics = new TopicReload(source, context, activity)) {
       AtomicBoolean hasUntraced = new AtomicBoolean();
@@ -149,6 +166,15 @@ record Reloads(
    */
   boolean fromSnapshot(Snapshot snapshot, SnapshotLog log, boolean approved, boolean isEarly)
       throws InterruptedException {
+    if (source.comparisons != null) {
+      // An open gap has started a comparison already.
+      if (openGaps("").stream().noneMatch(gap -> gap.kind().isEndedBy(Proof.RELOAD))) {
+        Comparisons.callFor(context, source.name);
+      }
+      log.noteSettled(snapshot);
+      log.noteSwept(snapshot);
+      return true;
+    }
     List<Gap> open =
         openGaps("").stream()
             .filter(gap ->
@@ -234,7 +260,7 @@ record Reloads(
 
   /** Says whether there was a gap to make up for. */
   boolean fromLookup() throws InterruptedException {
-    if (source.group.lookup() == null) {
+    if (source.group.lookup() == null || source.comparisons != null) {
       return false;
     }
     long newest = losses().stream().mapToLong(Gap::openedAtMillis).max().orElse(0);

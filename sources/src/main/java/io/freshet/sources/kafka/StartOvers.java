@@ -91,6 +91,9 @@ final class StartOvers {
       return false;
     }
     if (!open.isEmpty()) {
+      if (source.comparisons != null) {
+        return false;
+      }
       lacking.keySet().removeAll(dealt.emptied);
       if (!lacking.isEmpty()) {
         return sweepAnEmptyOne(lacking, dealt, sweeper);

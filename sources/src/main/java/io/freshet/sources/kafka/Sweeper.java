@@ -159,6 +159,9 @@ final class Sweeper {
 
   void run() throws InterruptedException {
     questions.renewOldOne();
+    if (source.comparisons != null) {
+      questions.closeThoseOnReloads();
+    }
     // A backup holds the letters that ask, and not the question.
     if (questions.areOpen()) {
       approval.update(now -> now == null ? Questions.Approval.WANTED : now);
@@ -333,7 +336,10 @@ final class Sweeper {
     Sweep.Tally tally =
         takedowns.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
     if (!approved && tally.unsure() > 0) {
-      questions.askAboutTruncation(event);
+      if (!reloads.leavesToComparison(
+          "its table was truncated, and some values may be from before that")) {
+        questions.askAboutTruncation(event);
+      }
       new RowsOfOtherNames(source, context, activity).withhold(truncation);
     }
     if (!approved && truncation.isOfUnlistedTable()) {

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /** Reads a source's topics beside its stream. It joins no consumer group, and commits nothing. */
 final class TopicScan implements AutoCloseable {
@@ -81,6 +82,17 @@ final class TopicScan implements AutoCloseable {
 
   List<TopicPartition> partitionsOf(String topic) {
     return partitions().stream().filter(partition -> partition.topic().equals(topic)).toList();
+  }
+
+  /** The same for any topic. One that the source's user may not see has none. */
+  List<TopicPartition> partitionsOfAny(String topic) {
+    try {
+      return consumer.partitionsFor(topic, KafkaSource.BROKER_PATIENCE).stream()
+          .map(each -> new TopicPartition(topic, each.partition()))
+          .toList();
+    } catch (TopicAuthorizationException _) {
+      return List.of();
+    }
   }
 
   /** As {@link #read}, for the last so many offsets of each partition. */

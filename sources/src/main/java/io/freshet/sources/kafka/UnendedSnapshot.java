@@ -34,7 +34,7 @@ record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshot
       // So whatever ends the gap does so for good.
       givenUp().update(_ -> start.sentAt());
     }
-    for (Gap gap : start == null ? ownGaps() : List.<Gap>of()) {
+    for (Gap gap : start == null && source.comparisons == null ? ownGaps() : List.<Gap>of()) {
       if (snapshots.isSettledSince(gap.openedAtMillis()) && !questions.holdUpASweep(snapshots)) {
         context.awaitSearchable(source.group.id());
         context.gaps().end(Proof.RELOAD, source.group.id(), List.of(gap));

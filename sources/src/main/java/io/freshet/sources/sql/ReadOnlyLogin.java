@@ -31,7 +31,7 @@ public final class ReadOnlyLogin {
    * @throws InvalidInputException naming the cause and the place
    */
   public ReadOnlyLogin(Setting block) {
-    block.allowOnly("url", "user", "password");
+    block.allowOnly("url", "user", "password", "compare_hiding_seconds", "compare_all_seconds");
     address = new Address(block.get("url"), block, SCHEME, SHAPE);
   }
 

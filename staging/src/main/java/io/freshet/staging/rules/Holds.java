@@ -41,7 +41,7 @@ public final class Holds {
   }
 
   /** The source's version that the cell owes, apart from any hold. */
-  static @Nullable Version announcedIn(Cell cell) {
+  public static @Nullable Version announcedIn(Cell cell) {
     return cell.owed() == null ? null : unstamped(cell.owed());
   }
 

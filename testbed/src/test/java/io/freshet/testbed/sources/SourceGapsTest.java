@@ -64,7 +64,9 @@ class SourceGapsTest {
           case UNDECIDED, LIFELESS_VALUES, STARTED_OVER ->
               List.of(Proof.RELOAD, Proof.OPERATORS_WORD);
           case PADDED_IDS, PADDED_TAKEDOWN -> List.of(Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
-          case FAILOVER -> List.of(Proof.WHOLE_READ, Proof.RELOAD, Proof.OPERATORS_WORD);
+          case OVERDUE, CONTRADICTED -> List.of(Proof.CLEAN_SCAN);
+          case FAILOVER, UNCOMPARED ->
+              List.of(Proof.WHOLE_READ, Proof.RELOAD, Proof.OPERATORS_WORD);
           case LOSSY_SETTINGS -> List.of(Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
           case LOST_BY_SETTINGS -> List.of(Proof.RELOAD, Proof.OPERATORS_WORD);
           case REUSED_IDS, QUESTION -> List.of(Proof.OPERATORS_WORD);

@@ -1,0 +1,347 @@
+package io.freshet.testbed.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.model.Change;
+import io.freshet.model.Doubt;
+import io.freshet.model.Gap;
+import io.freshet.sources.support.Stored;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A Debezium source is compared with its real database. */
+class ComparisonTest {
+  private static final String VIDEOS = "videos: {fields: {title: text}}";
+  private static final String VERDICTS =
+      "verdicts: {fields: {state: keyword}, hide_when: {state: down}}";
+
+  private static final AtomicInteger SETUPS = new AtomicInteger();
+  private static ComparedServers servers;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void start() throws IOException {
+    servers = new ComparedServers();
+  }
+
+  @AfterAll
+  static void stop() {
+    servers.close();
+  }
+
+  /** Ten videos, of which v1 and v2 are taken down, in tables and a connector of their own. */
+  private final class Shop implements AutoCloseable {
+    final String name = "shop" + SETUPS.incrementAndGet();
+    final String videos = name + "_videos";
+    final String verdicts = name + "_verdicts";
+    final CapturedDatabase database;
+    Rig rig;
+
+    Shop(String kind) throws IOException {
+      database = servers.database(kind);
+      run(
+          """
+          create table VIDEOS (id varchar(20) primary key, title text);
+          create table VERDICTS (id varchar(20) primary key, state text);
+          insert into VERDICTS values ('v1', 'down'), ('v2', 'down');
+          insert into VIDEOS values
+          """
+              + IntStream.range(0, 10)
+                  .mapToObj(i -> "('v" + i + "', 'old')")
+                  .collect(Collectors.joining(",")));
+      servers.broker.createTopic(topic(videos), 1);
+      servers.broker.createTopic(topic(verdicts), 1);
+      capture(Map.of());
+      awaitEvents(videos, 10);
+      awaitEvents(verdicts, 2);
+    }
+
+    void capture(Map<String, String> settings) {
+      servers.capture(name, database, settings, videos, verdicts);
+    }
+
+    String topic(String table) {
+      return ComparedServers.topic(name, database, table);
+    }
+
+    void awaitEvents(String table, int count) {
+      Rig.eventually(() ->
+          assertThat(servers.broker.records(topic(table))).hasSizeGreaterThanOrEqualTo(count));
+    }
+
+    void run(String sql) {
+      database.execute(named(sql));
+    }
+
+    void runUnlogged(String sql) {
+      ComparedServers.unlogged(name, database, videos + ", " + verdicts, named(sql));
+    }
+
+    private String named(String sql) {
+      return sql.replace("VIDEOS", videos).replace("VERDICTS", verdicts);
+    }
+
+    /** As retention would. */
+    void dropEvents(String table) throws Exception {
+      try (Admin admin = servers.broker.admin()) {
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition(topic(table), 0), RecordsToDelete.beforeOffset(-1)))
+            .all()
+            .get();
+      }
+    }
+
+    Rig rig(String more) {
+      rig =
+          new Rig(
+              """
+              owner: videos
+              groups: {%s, %s}
+              sources:
+                videos: {%s, group: videos, reuses_ids: false, %5$s}
+                verdicts: {%s, group: verdicts, %5$s}
+              """
+                  .formatted(
+                      VIDEOS,
+                      VERDICTS,
+                      servers.source(name, database, videos),
+                      servers.source(name, database, verdicts),
+                      more),
+              folder);
+      return rig;
+    }
+
+    Rig startCompared(String more) {
+      rig("database: {url: '" + database.url() + "'" + more + "}").start();
+      awaitHealthy();
+      return rig;
+    }
+
+    void awaitHealthy() {
+      Rig.eventually(() -> {
+        assertThat(rig.sources.audits().join()).hasSize(2).allMatch(audit -> audit.passes() > 0);
+        assertThat(rig.gaps()).isEmpty();
+      });
+    }
+
+    List<String> served() {
+      return IntStream.range(0, 12).mapToObj(i -> "v" + i).filter(rig::isServed).toList();
+    }
+
+    List<Doubt> doubts() throws InterruptedException {
+      return rig.gaps().stream().map(Gap::kind).toList();
+    }
+
+    @Override
+    public void close() {
+      if (rig != null) {
+        rig.close();
+      }
+      servers.remove(name);
+    }
+  }
+
+  @Test
+  void topicsThatHaveLostTheirSnapshotsAreFilledFromTheTables() throws Exception {
+    try (Shop shop = new Shop("postgres")) {
+      shop.dropEvents(shop.videos);
+      shop.dropEvents(shop.verdicts);
+      shop.run("update VIDEOS set title = 'edited' where id in ('v0', 'v1')");
+      shop.awaitEvents(shop.videos, 2);
+
+      Rig rig = shop.rig("database: {url: '" + shop.database.url() + "'}");
+      Set<String> everServed = rig.watchServed();
+      rig.start();
+      shop.awaitHealthy();
+
+      assertThat(shop.served()).containsExactly("v0", "v3", "v4", "v5", "v6", "v7", "v8", "v9");
+      assertThat(everServed).doesNotContain("v1 ", "v2 ");
+      assertThat(rig.shown("v0", "videos")).isEqualTo("{'title':'edited'}");
+      // The stream orders its events against rows that it never brought.
+      shop.run(
+          "delete from VERDICTS where id = 'v2'; update VIDEOS set title = 'later' where id = 'v3'; delete from VIDEOS where id = 'v4'");
+      rig.expect("v3", "videos", "{'title':'later'}");
+      rig.expect("v4", "videos", "deleted");
+      Rig.eventually(() -> assertThat(shop.served()).contains("v2"));
+      assertThat(ComparedServers.audit(rig)).isEmpty();
+    }
+  }
+
+  @Test
+  void uncheckedOwnerOnSuchATopicIsNamed() throws Exception {
+    try (Shop shop = new Shop("mysql")) {
+      shop.dropEvents(shop.videos);
+      shop.run("update VIDEOS set title = 'edited' where id = 'v0'");
+      Rig rig = shop.rig("unchecked: true").start();
+
+      rig.expect("v0", "videos", "{'title':'edited'}");
+      assertThat(rig.gaps())
+          .singleElement()
+          .satisfies(gap -> {
+            assertThat(gap.source()).isEqualTo("videos");
+            assertThat(gap.reason()).contains("dropped the first events");
+            assertThat(gap.closes(rig.node.configuration())).isFalse();
+          });
+      rig.sources.resume("videos").join();
+      assertThat(rig.gaps()).isEmpty();
+    }
+  }
+
+  @Test
+  void rowsThatALoadedDumpLacksAreWithdrawnUnasked() throws Exception {
+    try (Shop shop = new Shop("mysql")) {
+      Rig rig = shop.startCompared(", compare_hiding_seconds: 24");
+      shop.run(
+          """
+          drop table VIDEOS; create table VIDEOS (id varchar(20) primary key, title text);
+          insert into VIDEOS values ('v0', 'loaded')
+          """);
+      shop.runUnlogged("insert into VERDICTS values ('v0', 'down')");
+
+      rig.expect("v9", "videos", "withdrawn");
+      Rig.eventually(() -> assertThat(shop.served()).isEmpty());
+      // It was no delete, so the row may come back.
+      shop.run("insert into VIDEOS values ('v9', 'back')");
+      rig.expect("v9", "videos", "{'title':'back'}");
+      assertThat(shop.served()).containsExactly("v9");
+    }
+  }
+
+  @Test
+  void onlyAYesLiftsWhatTheTableContradicts() throws Exception {
+    try (Shop shop = new Shop("mysql")) {
+      Rig rig = shop.startCompared("");
+      shop.run("delete from VIDEOS where id = 'v3'");
+      rig.expect("v3", "videos", "deleted");
+      shop.runUnlogged(
+          """
+          update VERDICTS set state = 'fine' where id = 'v1'; delete from VERDICTS where id = 'v2';
+          insert into VIDEOS values ('v3', 'restored'); update VIDEOS set title = 'new' where id = 'v4'
+          """);
+      compareBoth(rig);
+
+      Rig.eventually(
+          () -> assertThat(shop.doubts()).containsExactly(Doubt.CONTRADICTED, Doubt.CONTRADICTED));
+      rig.expect("v4", "videos", "{'title':'new'}");
+      assertThat(shop.served()).doesNotContain("v1", "v2", "v3");
+      assertThat(rig.letters("verdicts"))
+          .hasSize(2)
+          .allMatch(letter -> letter.reason().contains("stays hidden"));
+      assertThat(rig.letters("videos"))
+          .singleElement()
+          .matches(letter -> letter.reason().contains("'v3' stays deleted"));
+
+      // The yes holds for what was listed, and not for a takedown that comes after it.
+      Rig.eventually(() -> assertThat(shop.doubts()).containsOnly(Doubt.CONTRADICTED));
+      shop.run("insert into VERDICTS values ('v5', 'down')");
+      rig.expect("v5", "verdicts", "{'state':'down'}");
+      shop.runUnlogged("delete from VERDICTS where id = 'v5'");
+      rig.sources.resume("verdicts").join();
+      rig.sources.resume("videos").join();
+      Rig.eventually(() -> {
+        assertThat(shop.served()).contains("v1", "v2", "v3");
+        assertThat(rig.letters("verdicts"))
+            .singleElement()
+            .matches(letter -> letter.reason().contains("'v5'"));
+      });
+      assertThat(shop.served()).doesNotContain("v5");
+    }
+  }
+
+  private static void compareBoth(Rig rig) throws InterruptedException {
+    for (String source : List.of("videos", "verdicts")) {
+      new Stored<>(rig.node.metadata(), "sources/comparison-wanted/" + source, Long.class)
+          .update(_ -> System.currentTimeMillis());
+    }
+  }
+
+  @Test
+  void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap() throws Exception {
+    try (Shop shop = new Shop("postgres")) {
+      Rig rig = shop.startCompared("");
+      rig.stop();
+      shop.run(
+          "delete from VIDEOS where id = 'v3'; update VIDEOS set title = 'lost' where id = 'v4'");
+      shop.awaitEvents(shop.videos, 13);
+      shop.dropEvents(shop.videos);
+      CompletableFuture<Void> withdrawal =
+          rig.holdBack(change -> change instanceof Change.Withdraw);
+      rig.start();
+
+      Rig.eventually(
+          () -> assertThat(rig.gaps()).anyMatch(gap -> gap.closes(rig.node.configuration())));
+      CompletableFuture<Void> correction = rig.holdBack(change -> change instanceof Change.Correct);
+      withdrawal.complete(null);
+      Rig.eventually(() -> assertThat(shop.doubts()).containsExactly(Doubt.UNCOMPARED));
+      assertThat(rig.shown("v3", "videos")).isEqualTo("withdrawn");
+      assertThat(rig.shown("v4", "videos")).isEqualTo("{'title':'old'}");
+
+      correction.complete(null);
+      shop.awaitHealthy();
+      assertThat(rig.shown("v4", "videos")).isEqualTo("{'title':'lost'}");
+      rig.expectState("videos", "running", "");
+    }
+  }
+
+  @Test
+  void changeThatAStoppedDebeziumHasYetToSendIsNoDifference() throws Exception {
+    try (Shop shop = new Shop("postgres")) {
+      Rig rig = shop.startCompared(", compare_hiding_seconds: 10");
+      servers.connect.kill();
+      shop.run("insert into VERDICTS values ('v5', 'down'); delete from VIDEOS where id = 'v6'");
+      Rig.eventually(() -> assertThat(shop.doubts()).contains(Doubt.OVERDUE));
+
+      servers.connect.restart();
+      rig.expect("v6", "videos", "deleted");
+      Rig.eventually(() -> assertThat(shop.doubts()).doesNotContain(Doubt.OVERDUE));
+      assertThat(rig.sources.audits().join()).allMatch(audit -> audit.repaired() == 0);
+    }
+  }
+
+  @Test
+  void replicaThatLagsUndoesNoChange() throws Exception {
+    try (Shop shop = new Shop("postgres");
+        PostgresServer replica =
+            ((CapturedPostgres) shop.database).server().startReplica(Duration.ZERO)) {
+      Rig rig = shop.rig("database: {url: '" + replica.url(PostgresServer.DATABASE) + "'}").start();
+      shop.awaitHealthy();
+      replica.execute(PostgresServer.DATABASE, "select pg_wal_replay_pause()");
+      shop.run(
+          "update VIDEOS set title = 'new' where id = 'v4'; insert into VIDEOS values ('v10', 'new')");
+      rig.expect("v10", "videos", "{'title':'new'}");
+
+      CompletableFuture<List<String>> repaired =
+          CompletableFuture.supplyAsync(() -> ComparedServers.audit(rig));
+      // Later changes show that the stream has passed whatever the replica has been asked.
+      for (int edit = 0; edit < 8; edit++) {
+        shop.run(
+            "update VIDEOS set title = 'edit %d' where id = 'v0'; select pg_sleep(0.5)"
+                .formatted(edit));
+      }
+      assertThat(repaired).isNotDone();
+      replica.execute(PostgresServer.DATABASE, "select pg_wal_replay_resume()");
+
+      assertThat(repaired.join()).isEmpty();
+      assertThat(rig.applied)
+          .noneMatch(
+              change -> change instanceof Change.Correct || change instanceof Change.Withdraw);
+    }
+  }
+}
