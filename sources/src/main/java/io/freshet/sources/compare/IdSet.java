@@ -23,12 +23,14 @@ final class IdSet implements AutoCloseable {
 
   private final Path folder;
   private final HashFunction hashing = Hashing.murmur3_128(ThreadLocalRandom.current().nextInt());
-  private Arena arena = Arena.ofConfined();
+  private Arena arena;
   private MemorySegment slots;
   private long size;
 
+  @SuppressWarnings("MustBeClosedChecker") // As in grow.
   IdSet(Path folder) throws IOException {
     this.folder = folder;
+    arena = Arena.ofConfined();
     slots = mapped(FIRST_SLOTS, arena);
   }
 
@@ -70,6 +72,7 @@ final class IdSet implements AutoCloseable {
     return slots.getAtIndex(ValueLayout.JAVA_LONG, slotOf(slots, hash)) == hash;
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The next growth closes it, or else this set's close.
   private void grow() throws IOException {
     Arena next = Arena.ofConfined();
     MemorySegment larger = mapped(2 * countOf(slots), next);

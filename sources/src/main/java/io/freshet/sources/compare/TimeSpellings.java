@@ -15,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.function.Function;
@@ -72,7 +73,8 @@ record TimeSpellings(String mode) {
                     unit == ChronoUnit.MILLIS ? FIRST_MILLI : Long.MIN_VALUE,
                     moment ->
                         moment.toEpochSecond(ZoneOffset.UTC) * perSecond(unit)
-                            + moment.getNano() / unit.getDuration().toNanos())));
+                            + moment.getLong(ChronoField.NANO_OF_SECOND)
+                                / unit.getDuration().toNanos())));
   }
 
   Spelling zonedTimestamp(int digits) {

@@ -103,6 +103,11 @@ final class ComparedTopics implements Feed {
         throw new UnavailableException(
             "Kafka Connect has no Debezium connector that writes " + topic);
       }
+      if (its.stream().map(ComparedTopics::databaseOf).distinct().count() > 1) {
+        throw new UnavailableException(
+            "connectors of several databases write %s, and one login cannot see all their rows. Stop those that are no longer needed, or give each database a topic and a source of its own"
+                .formatted(topic));
+      }
       if (requireNonNull(tables.get(topic)).isEmpty()) {
         throw new UnavailableException(
             "the login sees no table for the topic %s; check the url, and let the user read the table"
@@ -117,6 +122,12 @@ final class ComparedTopics implements Feed {
       }
     }
     return all;
+  }
+
+  private static List<String> databaseOf(ConnectorSettings writer) {
+    return Stream.of("hostname", "port", "dbname")
+        .map(key -> writer.get("database." + key, ""))
+        .toList();
   }
 
   /** The worker's own converters are not among a connector's settings, so an event knows better. */

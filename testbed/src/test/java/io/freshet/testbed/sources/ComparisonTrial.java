@@ -276,7 +276,7 @@ final class ComparisonTrial {
       return insertion();
     }
     if (choice < 11) {
-      living.remove((Integer) id);
+      living.removeIf(each -> each == id);
       begun.put("videos " + id, "videos");
       return "delete from %s where id = %d".formatted(tableOf(id), id);
     }
