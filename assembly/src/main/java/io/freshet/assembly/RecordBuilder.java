@@ -269,6 +269,9 @@ public final class RecordBuilder {
       if (group != null && group.inputs().isEmpty() && isNeeded(group) && cell.mayBeTruncated()) {
         return "its row of " + group.name() + " may have been truncated";
       }
+      if (group != null && group.inputs().isEmpty() && cell.isHeldForAnUnreadEvent() && configuration.decidesWhatIsServed(group)) {
+        return "a dead letter of %s may be its takedown or its delete".formatted(group.name());
+      }
       if (group != null && group.many() && configuration.leadsToAVerdict(group)) {
         // Any other owed group keeps its last value, and with it the link to a ban.
         return "children in " + group.name() + ", which could lead to a takedown, are owed";

@@ -42,6 +42,12 @@ public record Cell(
   /** The same if that change is a takedown or a delete. The item is hidden meanwhile. */
   public static final long HIDING_IN_DOUBT = 998;
 
+  /**
+   * The least stamp of a dead letter's hold from level 5 on. Its event may be a delete, so it hides
+   * the item if its group decides what is served. Earlier stamps are microseconds since 1970.
+   */
+  public static final long UNREAD_EVENT = 1L << 52;
+
   static final int HAS_VERSION = 1;
   static final int HAS_OWED = 2;
   static final int BULK = 4;
@@ -200,6 +206,10 @@ public record Cell(
 
   public boolean mayBeTruncated() {
     return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT;
+  }
+
+  public boolean isHeldForAnUnreadEvent() {
+    return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) >= UNREAD_EVENT;
   }
 
   public boolean hidesInDoubt() {

@@ -1,5 +1,6 @@
 package io.freshet.sources;
 
+import java.util.Optional;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -67,6 +68,10 @@ final class Blocks {
       }
       sources.put(name, source);
     }
+  }
+
+  void succeed(Blocks earlier) {
+    sources.forEach((name, source) -> Optional.ofNullable(earlier.sources.get(name)).ifPresent(source::succeed));
   }
 
   Source source(String name) {

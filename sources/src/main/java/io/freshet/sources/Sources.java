@@ -498,6 +498,9 @@ public final class Sources implements AutoCloseable {
     Context context = contextOf(map, configuration);
     var _ = foldedFields.refresh(configuration);
     Deployment next = new Deployment(environment, context, errands, map.shards().size(), alike);
+    if (current != null) {
+      next.blocks.succeed(current.blocks);
+    }
     deployment = next;
     if (current != null) {
       current.close();

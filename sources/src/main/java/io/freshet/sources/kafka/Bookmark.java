@@ -27,13 +27,14 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
    *
    * @param beganAt when reading began at the oldest event, or the last sweep was called for
    * @param eventAt a time up to which every event was read. Both are milliseconds since 1970
-   * @param deletedKey the hash of the last event's key if it was Debezium's delete, and else 0
+   * @param deletedKey the hash of the last event's key if it was Debezium's delete, which is odd; one less if it could not be read; and else 0
    * @param snapshot as in {@link KafkaEvent.Past}
    * @param origin likewise
    * @param clockLead likewise
    * @param holeAt the first offset that compaction took unread, when it last did
    * @param holeUntil where the partition ended then
    * @param hasMarkers whether a hole in a compacted topic was taken for a transaction's marker
+   * @param hasOtherKeys as in {@link KafkaEvent.Past}
    */
   record Trail(
       long beganAt,
@@ -44,12 +45,11 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
       long clockLead,
       long holeAt,
       long holeUntil,
-      boolean hasMarkers,
-      Gtids gtids) {
+      boolean hasMarkers, boolean hasOtherKeys, Gtids gtids) {
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
-      return new Trail(millis, 0, 0, 0, 0, 0, 0, 0, false, Gtids.NONE);
+      return new Trail(millis, 0, 0, 0, 0, 0, 0, 0, false, false, Gtids.NONE);
     }
   }
 
@@ -92,7 +92,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("lead"),
             number.applyAsLong("hole"),
             number.applyAsLong("hole_until"),
-            Boolean.parseBoolean(values.get("markers")),
+            Boolean.parseBoolean(values.get("markers")), values.containsKey("keys"),
             values.containsKey("gtids") ? Gtids.parse(values.get("gtids")) : Gtids.NONE),
         Boolean.parseBoolean(values.get("sweep")));
   }
@@ -109,7 +109,7 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
         + (",blocked=" + trail.snapshot + ",origin=" + trail.origin + ",hole=" + trail.holeAt)
-        + (trail.clockLead == 0 ? "" : ",lead=" + trail.clockLead)
+        + (trail.hasOtherKeys ? ",keys=other" : "") + (trail.clockLead == 0 ? "" : ",lead=" + trail.clockLead)
         + (trail.gtids.equals(Gtids.NONE) ? "" : ",gtids=" + trail.gtids.text())
         + (",hole_until="
             + trail.holeUntil

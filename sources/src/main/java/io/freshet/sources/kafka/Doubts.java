@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.ArrayList;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Context;
@@ -15,7 +16,7 @@ public final class Doubts {
       throws InterruptedException {
     // In this order, since an approval comes before its letter goes, and stays until it is done.
     List<Letter> gaps =
-        letters.startingWith(Gaps.PREFIX, Gaps.PAGE).stream()
+        letters(letters).stream()
             .filter(letter -> !Gaps.isNotice(letter))
             .toList();
     if (!gaps.isEmpty()) {
@@ -24,8 +25,19 @@ public final class Doubts {
     return isApproved(context, source) ? "withdrawing the values that are gone" : null;
   }
 
+  /** The first of those that tell of a loss, ask a question, or name no item. */
+  static List<Letter> letters(DeadLetters letters) throws InterruptedException {
+    List<Letter> first = new ArrayList<>(letters.startingWith(Gaps.PREFIX, Gaps.PAGE));
+    first.addAll(letters.startingWith(Letter.UNNAMED, 1));
+    return first;
+  }
+
   static String describe(String position, String reason) {
-    return "see the dead letter " + position + ": " + reason;
+    String remedy =
+        position.startsWith(Letter.UNNAMED)
+            ? ". It may be any item's takedown or delete, so replay it once it can be read, or discard it"
+            : "";
+    return "see the dead letter " + position + ": " + reason + remedy;
   }
 
   /** The questions that an operator has said yes to. Only they say what is to be withdrawn. */

@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -167,6 +168,7 @@ final class EventReader {
     private @Nullable Life life;
     private @Nullable ItemId foundId;
     private boolean changesId;
+ private boolean isOfNoItem;
     private String transaction = "";
     private long sentAt;
 
@@ -182,17 +184,24 @@ final class EventReader {
     Rejection rejection(String reason) {
       boolean namesNoItem = event().isChore();
       ItemId id = namesNoItem ? null : orNull(this::id);
-      if (children != null) {
-        ItemId item = orNull(() -> mapping.idOf(document));
-        if (id != null && item != null) {
-          children.noteUnfit(id, item);
-        }
-      } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
+      ItemId item = children == null ? null : orNull(() -> mapping.idOf(document));
+      if (children != null) { if (id != null && item != null) { children.noteUnfit(id, item); } } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
         id = idInKey(event.key());
       }
       Version version =
           id == null || traits.contains(Trait.PRECEDES_TOMBSTONE) ? null : orNull(this::version);
-      return new Rejection(id, group, version, reason);
+      noteIf(Trait.UNREAD, format == Format.DEBEZIUM && log == null && !namesNoItem && !event.isTombstone());
+      noteIf(Trait.UNNAMED, !namesNoItem && (id == null || (children != null && item == null)) && !isOfNoItem && mayEndItems());
+      // A version that is merely owed would leave the item in searches.
+      boolean mayDelete =
+          owns && (document.isMissingNode() || !Objects.equals(orNull(() -> mapping.isDeleted(document)), false));
+      return new Rejection(id, group, version, reason, mayDelete && version != null ? Rejection.Kind.CONTESTED : Rejection.Kind.UNUSABLE);
+    }
+
+    /** Any event of Debezium's may be a truncation. Release 0.6.0 would name no source for one. */
+    private boolean mayEndItems() {
+      return (format == Format.DEBEZIUM || configuration.decidesWhatIsServed(mapping.group()))
+          && mapping.statements().isInForce().getAsBoolean();
     }
 
     Change change() {
@@ -211,6 +220,7 @@ final class EventReader {
         return debezium(new Envelope(object));
       }
       document = values.plainDocument(object);
+      noteIf(Trait.HAS_OTHER_KEY, keys.differs(event.key(), mapping.id().find(document)));
       return mapping.isDeletedRow(document) ? delete(id(), owns ? null : version()) : plain();
     }
 
@@ -238,6 +248,7 @@ final class EventReader {
       inLog = envelope.inLog;
       transaction = envelope.transaction();
       sentAt = envelope.sentAt();
+ isOfNoItem = envelope.isNull(mapping.id()) && !envelope.lacksOldRow();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -426,7 +437,7 @@ final class EventReader {
       return inKey
               && (event.key() != null || event.isTombstone())
               && mapping.id().find(document) == null
-          ? keys.idOf(event.key())
+          ? keys.idOf(event.key(), event.past().hasOtherKeys() && mapping.statements().isInForce().getAsBoolean())
           : mapping.idOf(document);
     }
 

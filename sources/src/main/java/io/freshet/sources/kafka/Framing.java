@@ -43,6 +43,12 @@ final class Framing {
     registry = block.isGiven() ? new SchemaRegistry(block) : null;
   }
 
+  void succeed(Framing earlier) {
+    if (registry != null && earlier.registry != null) {
+      registry.succeed(earlier.registry);
+    }
+  }
+
   static byte @Nullable [] keyOf(ConsumerRecord<byte[], byte[]> record) {
     return withId(record.headers().lastHeader("__key_schema_id"), record.key());
   }

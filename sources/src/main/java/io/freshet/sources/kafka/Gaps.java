@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.stream.Reading;
+import static java.util.Objects.requireNonNull;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Proof;
@@ -125,10 +127,25 @@ final class Gaps {
     } finally {
       reporting.unlock();
     }
-    synchronized (this) {
-      reports++;
-      state = paused(gap.position(), reason);
+    noteReport(gap.position(), reason);
+  }
+
+  /** Has replies name the source for an event whose letter is durable, and names no item. */
+  void noteUnnamed(Reading reading) throws InterruptedException {
+    String position = reading.event().position();
+    String reason = requireNonNull(reading.rejection()).reason();
+    reporting.lockInterruptibly();
+    try {
+      openQuestion(Doubts.describe(position, reason));
+    } finally {
+      reporting.unlock();
     }
+    noteReport(position, reason);
+  }
+
+  private synchronized void noteReport(String position, String reason) {
+    reports++;
+    state = paused(position, reason);
   }
 
   /** What the source shows in place of its own state; null if it is known to have no gap. */
@@ -142,7 +159,7 @@ final class Gaps {
     while (true) {
       long before = reports();
       if (state() != null) {
-        List<Letter> first = letters.startingWith(PREFIX, PAGE);
+        List<Letter> first = Doubts.letters(letters);
         List<Letter> notices = first.stream().filter(Gaps::isNotice).toList();
         if (!notices.isEmpty()
             && context.gaps().ofSource(activity.name()).stream()
@@ -171,6 +188,10 @@ final class Gaps {
   private boolean followQuestions(DeadLetters letters) throws InterruptedException {
     var seen = context.gaps().of(activity.name(), Doubt.QUESTION);
     String question = Doubts.first(context, activity.name(), letters);
+    if (question == null && !seen.isEmpty() && Sweeper.hasChores(letters)) {
+      // A replay has found the event in question to be a truncation, or a delete without an id.
+      return true;
+    }
     if (question != null && seen.isEmpty()) {
       openQuestion(question);
     }

@@ -321,8 +321,7 @@ public final class KafkaSource implements Source {
             "fields",
             "deleted",
             "create",
-            "key",
-            "ignore",
+            "key", RecordKeys.PATTERN, "ignore",
             Statements.ABSENT_IS_NULL);
     boolean debezium = format == EventReader.Format.DEBEZIUM;
     if (debezium && group.lookup() != null && !paths.get("version").isGiven()) {
@@ -338,8 +337,10 @@ public final class KafkaSource implements Source {
         debezium
             ? JsonMapping.read(paths, group, hiding, "after", "after.id")
             : JsonMapping.read(paths, group, hiding);
-    JsonPath idInKey = paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null;
-    return new EventReader(configuration, format, mapping, new RecordKeys(idInKey));
+    if (debezium && paths.get(RecordKeys.PATTERN).isGiven()) {
+      throw paths.get(RecordKeys.PATTERN).error("Debezium's keys are not text; use paths.key");
+    }
+    return new EventReader(configuration, format, mapping, RecordKeys.read(paths));
   }
 
   @Override
@@ -406,6 +407,13 @@ public final class KafkaSource implements Source {
     } catch (IOException | InvalidInputException _) {
       // A Connect that is away must not stop a change. The running source keeps asking.
       return List.of();
+    }
+  }
+
+  @Override
+  public void succeed(Source earlier) {
+    if (earlier instanceof KafkaSource kafka) {
+      framing.succeed(kafka.framing);
     }
   }
 
@@ -667,11 +675,16 @@ public final class KafkaSource implements Source {
   }
 
   @Override
+  public boolean mayBeHalfOfAnUpdate(Reading reading) {
+    return new ReplayedDeletes(this).mayBeHalf(reading);
+  }
+
+  @Override
   public List<Reading> completed(Context context, List<Reading> readings)
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
     return paddedIds.passed(
-        context, new StoredCheck(context, group, () -> {}, null, null).passed(readings));
+        context, new StoredCheck(context, group, () -> {}, null, null).passed(new ReplayedDeletes(this).passed(context, readings)));
   }
 
   /**

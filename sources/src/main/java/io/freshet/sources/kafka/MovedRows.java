@@ -168,16 +168,13 @@ final class MovedRows {
       if (target != null && event.life() != null) {
         lives.put(target, event.life());
       }
-      Boolean hid =
-          (target != null && reading.change() instanceof Change.Valued value)
-              ? hiding.put(target, mayHide(value.fields()))
-              : null;
+      Boolean hid = target == null ? null : hiding.put(target, mayLeaveHidden(reading));
       if (before != null && areOneUpdate(before, event)) {
         passed.add(reading.with(event.continuing(before.event())));
         continue;
       }
       if (before != null && !before.event().is(Trait.KEEPS_ITS_ID)) {
-        passed.add(before.delete());
+        passed.add(event.is(Trait.UNREAD) ? ReplayedDeletes.keptBack(before.delete()) : before.delete());
       }
       if (target == null || !mayBeHalf(reading)) {
         passed.add(reading);
@@ -197,7 +194,7 @@ final class MovedRows {
                   reading,
                   hid != null
                       ? hid
-                      : (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY)))))) {
+                      : (cell.owed() != null || (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY))))))) {
         passed.add(reading);
       } else if (bytes > maxBytes) {
         if (mayBeStaged) {
@@ -262,6 +259,13 @@ final class MovedRows {
     return requireNonNull(delete.change()).deletes()
         && requireNonNull(event.log()).images() == null
         && RecordKeys.columns(event.event().key()).size() > 1;
+  }
+
+  /** An event that cannot be used, or leaves out what hides, may leave its group pending. */
+  private boolean mayLeaveHidden(Reading reading) {
+    return !(reading.change() instanceof Change.Valued value)
+        || value.fields().unstated() != null
+        || mayHide(value.fields());
   }
 
   private boolean mayHide(Fields value) {

@@ -40,6 +40,7 @@ final class Progress {
   private long holeUntil;
   private boolean hasMetAHole;
   private boolean hasMarkers;
+ private boolean hasOtherKeys;
   private Gtids gtids;
   private boolean mayHaveLostAnId;
   private long lastEnd;
@@ -61,6 +62,7 @@ final class Progress {
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
+ hasOtherKeys = start.trail().hasOtherKeys();
     gtids = start.trail().gtids();
   }
 
@@ -118,6 +120,7 @@ final class Progress {
     moveTo(reached);
     hasReadAllUpTo(trail.eventAt());
     deletedKey = trail.deletedKey();
+ hasOtherKeys = trail.hasOtherKeys();
     snapshot = trail.snapshot();
     origin = trail.origin();
     clockLead.adopt(trail.clockLead());
@@ -221,7 +224,7 @@ final class Progress {
             clockLead.millis(),
             followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE,
             mayOvertake,
-            hasMarkers && !isCurrent),
+            hasMarkers && !isCurrent, hasOtherKeys),
         canBeReadAgain);
   }
 
@@ -229,7 +232,8 @@ final class Progress {
   void after(Event event, byte @Nullable [] key) {
     deletedKey = 0;
     if (event instanceof ReadEvent read) {
-      deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : 0;
+      deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : read.is(ReadEvent.Trait.UNREAD) ? hash(key) - 1 : 0;
+      hasOtherKeys |= read.is(ReadEvent.Trait.HAS_OTHER_KEY);
       mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY) && read.event().followsAHole();
       Gtids.Gtid gtid = read.gtid();
       gtids = gtid != null ? gtids.after(gtid, read.inStream()) : gtids;
@@ -268,6 +272,11 @@ final class Progress {
     return deletedKey == hash(key);
   }
 
+  /** Whether the event before had this key and could not be read, so that it may be a delete. */
+  boolean hasJustMissed(byte @Nullable [] key) {
+    return key != null && deletedKey == hash(key) - 1;
+  }
+
   private void callForSweep(Sweeper sweeper) {
     beganAt = System.currentTimeMillis();
     sweeper.callFor();
@@ -285,8 +294,7 @@ final class Progress {
             clockLead.millis(),
             holeAt,
             holeUntil,
-            hasMarkers,
-            gtids);
+            hasMarkers, hasOtherKeys, gtids);
     Bookmark bookmark =
         new Bookmark(
             start.life(), start.reader(), start.filling(), trail, isSweepOwed || mayHaveLostAnId);

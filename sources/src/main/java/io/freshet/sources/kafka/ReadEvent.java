@@ -65,6 +65,13 @@ record ReadEvent(
     /** Its snapshot was asked for by a signal. */
     ON_DEMAND,
 
+    /** An event of Debezium's of which not even the operation could be read. */
+    UNREAD,
+    /** It could not be used, may be a takedown or a delete, and does not say of which item. */
+    UNNAMED,
+    /** Its record's key is text, and is not the id that the event has. */
+    HAS_OTHER_KEY,
+
     /** A delete whose old row holds a made-up id. */
     NAMELESS
   }
@@ -128,14 +135,15 @@ record ReadEvent(
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */
-  boolean isChore() {
+  @Override
+  public boolean isChore() {
     return is(Trait.TRUNCATION) || is(Trait.NAMELESS);
   }
 
   @Override
   public String position() {
     String chore = is(Trait.TRUNCATION) ? Letter.TRUNCATION : Letter.NAMELESS_DELETE;
-    return (isChore() ? chore : "") + event.position();
+    return (isChore() ? chore : is(Trait.UNNAMED) ? Letter.UNNAMED : "") + event.position();
   }
 
   @Override

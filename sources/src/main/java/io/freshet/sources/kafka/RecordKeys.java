@@ -1,5 +1,9 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
+import com.google.common.base.Splitter;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
@@ -15,10 +19,44 @@ import tools.jackson.databind.JsonNode;
 /**
  * Finds an item's id in a record's key. Its methods throw {@link InvalidInputException}.
  *
- * @param idInKey where a key that is JSON has the id; null if the key is the id itself
+ * @param idInKey where a key that is JSON has the id; null if the key is text
+ * @param pattern such a text with {@code {id}} in its id's place; null if none is stated
  */
-record RecordKeys(@Nullable JsonPath idInKey) {
-  ItemId idOf(byte @Nullable [] key) {
+record RecordKeys(@Nullable JsonPath idInKey, @Nullable String pattern) {
+  /** The key under {@code paths} that states the pattern. */
+  static final String PATTERN = "key_pattern";
+
+  private static final String ID = "{id}";
+
+  static RecordKeys read(Setting paths) {
+    Setting pattern = paths.get(PATTERN);
+    if (pattern.isGiven() && paths.get("key").isGiven()) {
+      throw pattern.error("is for keys that are text, and paths.key for those that are JSON; give one");
+    }
+    if (pattern.isGiven() && Splitter.on(ID).splitToList(pattern.text()).size() != 2) {
+      throw pattern.error("needs {id} once, as in \"video:{id}\"");
+    }
+    return new RecordKeys(
+        paths.get("key").isGiven() ? JsonPath.read(paths.get("key"), ".") : null,
+        pattern.isGiven() ? pattern.text() : null);
+  }
+
+  /** Whether a record shows that its topic's keys, of which nothing is stated, are not its ids. */
+  boolean differs(byte @Nullable [] key, @Nullable JsonNode id) {
+    // A key that is binary or JSON is refused for that.
+    boolean isText = key != null && key.length > 0 && (key[0] & 0xff) >= ' ' && key[0] != '{' && key[0] != '"';
+    return isText
+        && idInKey == null
+        && pattern == null
+        && id != null
+        && id.isValueNode()
+        && !Arrays.equals(key, id.asString().getBytes(UTF_8));
+  }
+
+  /**
+   * @param othersDiffer whether an earlier record of its partition {@link #differs}
+   */
+  ItemId idOf(byte @Nullable [] key, boolean othersDiffer) {
     if (key != null && SchemaRegistry.isFramedByHeader(key)) {
       throw new InvalidInputException(
           "its key's header names a schema that is unknown, or may be another record's; say which"
@@ -44,7 +82,24 @@ record RecordKeys(@Nullable JsonPath idInKey) {
     if ((text.startsWith("{") || text.startsWith("\"")) && !columns(key).isMissingNode()) {
       throw new InvalidInputException("its key is JSON; say where the id is in it with paths.key");
     }
+    if (pattern != null) {
+      return ItemId.of(idIn(text, pattern));
+    }
+    if (othersDiffer) {
+      throw new InvalidInputException(
+          "only its key names its item, and other keys here are not their events' ids; say how they"
+              + " are made with paths.key_pattern, such as \"video:{id}\"");
+    }
     return ItemId.of(text);
+  }
+
+  private static String idIn(String key, String pattern) {
+    String prefix = pattern.substring(0, pattern.indexOf(ID));
+    String suffix = pattern.substring(prefix.length() + ID.length());
+    if (key.length() <= prefix.length() + suffix.length() || !key.startsWith(prefix) || !key.endsWith(suffix)) {
+      throw new InvalidInputException("its key " + Names.quote(key) + " does not fit paths.key_pattern");
+    }
+    return key.substring(prefix.length(), key.length() - suffix.length());
   }
 
   /** Debezium's key is an object of the table's key columns. It is missing if it is no JSON. */

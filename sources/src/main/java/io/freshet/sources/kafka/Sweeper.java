@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.runtime.UnavailableException;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
@@ -59,7 +60,7 @@ final class Sweeper {
   private @Nullable SnapshotArrival inQuestion;
 
   private boolean mayFindAnEnd;
-  private boolean awaitsFinish;
+  
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -72,7 +73,7 @@ final class Sweeper {
     this.context = context;
     this.activity = activity;
     this.gaps = gaps;
-    awaitsFinish = !context.isSince06();
+    
     questions = new Questions(context, activity, gaps, source.group.name());
     takedowns = new StandingTakedowns(context, activity, source.group);
     reloads = new Reloads(source, context, activity, questions, takedowns);
@@ -165,6 +166,7 @@ final class Sweeper {
     // A backup holds the letters that ask, and not the question.
     if (questions.areOpen()) {
       approval.update(now -> now == null ? Questions.Approval.WANTED : now);
+      withholdRowsInQuestion();
     }
     if (reloads.canEndACompactionGap()) {
       callFor();
@@ -175,11 +177,7 @@ final class Sweeper {
       if (mayBeAsking && (looks || work() != null)) {
         mayBeAsking = takeAnswers();
       }
-      if (awaitsFinish && context.isSince06()) {
-        withholdRowsInQuestion();
-        awaitsFinish = false;
-        mayBeAsking = true;
-      }
+      
       mayBeAsking |= doChores();
       if (looks) {
         mayFindAnEnd = mayFindAnEnd && missingEnds.look(this::awaitOtherPartitions);
@@ -187,8 +185,25 @@ final class Sweeper {
         mayBeAsking |= reloads.fromLookup();
         mayBeAsking |= source.isDebezium && startOvers.review(this);
         takedowns.review();
+ lookForReplayedChores();
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
+    }
+  }
+
+  static boolean hasChores(DeadLetters letters) throws InterruptedException {
+    return !letters.startingWith(Letter.TRUNCATION, 1).isEmpty()
+        || !letters.startingWith(Letter.NAMELESS_DELETE, 1).isEmpty();
+  }
+
+  /** Any node may replay a letter, and find it to be one. */
+  private void lookForReplayedChores() throws InterruptedException {
+    try {
+      if (source.isDebezium && hasChores(letters)) {
+        noteNamelessDelete();
+      }
+    } catch (UnavailableException _) {
+      // No replay ends while the letters' shard is away, and the stream does not need it.
     }
   }
 
@@ -207,7 +222,7 @@ final class Sweeper {
     }
     if (answer != null) {
       if (source.isDebezium) {
-        new RowsOfOtherNames(source, context, activity).release();
+        new RowsInQuestion(source, context, activity).release();
       }
       approval.delete();
     }
@@ -340,7 +355,7 @@ final class Sweeper {
           "its table was truncated, and some values may be from before that")) {
         questions.askAboutTruncation(event);
       }
-      new RowsOfOtherNames(source, context, activity).withhold(truncation);
+      new RowsInQuestion(source, context, activity).withhold(truncation);
     }
     if (!approved && truncation.isOfUnlistedTable()) {
       gaps.report(
@@ -351,14 +366,13 @@ final class Sweeper {
     }
   }
 
-  /** For the truncations that were asked about before an upgrade was finished. */
+  /** Earlier releases withheld fewer rows while they asked about a truncation. */
   private void withholdRowsInQuestion() throws InterruptedException {
     for (Letter letter : letters.startingWith(Questions.ON_TRUNCATIONS, PAGE)) {
       Event event = source.reread(context, List.of(letter)).getFirst().event();
       if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
         try (Topics topics = source.topics(activity)) {
-          new RowsOfOtherNames(source, context, activity)
-              .withhold(Truncation.of(truncation, epochs.beganAt(), source, topics));
+          new RowsInQuestion(source, context, activity).withhold(Truncation.of(truncation, epochs.beganAt(), source, topics));
         }
       }
     }

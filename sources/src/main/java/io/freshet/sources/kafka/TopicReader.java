@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -362,6 +363,13 @@ final class TopicReader {
     if (followsADelete && (at.hasJustDeleted(event.key()) || source.reader.keepsItsId(event))) {
       return;
     }
+    if (followsADelete && at.hasJustMissed(event.key())) {
+      at.after(living.event(), event.key());
+      if (living.change() != null) {
+        readings.add(ReplayedDeletes.keptBack(living));
+      }
+      return;
+    }
     Reading reading = sentBefore.marked(living, at.gtids());
     ReadEvent change = (ReadEvent) reading.event();
     Gtids.Gtid gtid = change.gtid();
@@ -537,6 +545,10 @@ final class TopicReader {
     return reading.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.NAMELESS);
   }
 
+  private static boolean isUnnamed(Reading reading) {
+    return reading.event() instanceof ReadEvent read && read.is(ReadEvent.Trait.UNNAMED);
+  }
+
   private static boolean isChore(Reading reading) {
     return reading.event() instanceof ReadEvent read && read.isChore();
   }
@@ -551,8 +563,12 @@ final class TopicReader {
       lateRows.take(source.paddedIds.passed(context, check.passed(part)), topics);
       left = left.subList(part.size(), left.size());
     }
-    if (readings.stream().anyMatch(TopicReader::isChore)) {
+    Optional<Reading> unnamed = readings.stream().filter(TopicReader::isUnnamed).findFirst();
+    if (unnamed.isPresent()) {
       sink.flush();
+      gaps.noteUnnamed(unnamed.get());
+    }
+    if (readings.stream().anyMatch(TopicReader::isChore)) { sink.flush();
       if (readings.stream().anyMatch(TopicReader::isNameless)) {
         sweeper.noteNamelessDelete();
       } else {

@@ -107,16 +107,6 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
     return cell.hasRow() || Holds.stampOf(cell) != 0 ? Verdict.UNSURE : Verdict.KEPT;
   }
 
-  /** Whether only its table's name keeps a row from being gone, and no list tells names apart. */
-  boolean mayEnd(ItemId id, Cell cell, int shard) {
-    Change.Place row = cell.marks().rowAt();
-    return listed.isEmpty()
-        && row != null
-        && row.table() != place.table()
-        && ofTopic.contains(row.stream())
-        && judge(id, cell, shard) == Verdict.UNSURE;
-  }
-
   /** The place of a snapshot's row has no position, so the cell tells how far its row has come. */
   private boolean hasComePastIt(Change.Place row, Lineage.Logged logged) {
     return row.sourcePosition() == 0

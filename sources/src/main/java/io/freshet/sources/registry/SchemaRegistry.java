@@ -80,6 +80,14 @@ public final class SchemaRegistry {
     address = HttpService.Address.read(block.get("url"), block, Duration.ofSeconds(5));
   }
 
+  /** Keeps the schemas that were fetched from the same URL under an earlier configuration. */
+  public void succeed(SchemaRegistry earlier) {
+    if (address.url().equals(earlier.address.url())) {
+      schemas.putAll(earlier.schemas.asMap());
+      keySchemasOfTopics.addAll(earlier.keySchemasOfTopics);
+    }
+  }
+
   public boolean statesKeys() {
     return keys != null;
   }

@@ -43,13 +43,14 @@ public final class DeadLetters {
   private final Activity activity;
   private final String source;
   private final MetadataLetters earlier;
-  private final Placeholders placeholders = new Placeholders();
+  private final Placeholders placeholders;
   private volatile boolean moved;
 
   public DeadLetters(Context context, Activity activity) {
     this.context = context;
     this.activity = activity;
     source = activity.name();
+    placeholders = new Placeholders(context::isSince07);
     earlier = new MetadataLetters(context.metadata(), source);
   }
 

@@ -43,19 +43,21 @@ final class Delivery {
 
     Map<Event, Rejection> rejections = new LinkedHashMap<>(wave.rejections());
     List<Change> withheld = new ArrayList<>();
+    // If the group merely owed a partial event's version, its resend would pay that debt.
+    List<Change> withHolds = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {
       Batch.Entry entry = entries.get(i);
       Event event = entry.event();
       WriteResult result = results.get(i);
       if (result.outcome().isFailure()
           && entry.change() instanceof Change.Versioned change
-          && (!(event.leavesOutValues() || liftsUnstated(result)) || event.canBeReadAgain())) {
+          && (!event.leavesOutValues() || event.canBeReadAgain())) {
         GroupSpec group = context.configuration().group(change.group());
         List<Change.Versioned> debt =
             group != null && context.mayRemoveFromOwedList(group)
                 ? change.asDebt()
                 : List.of(change.asAnnouncement());
-        debt.forEach(owing -> withheld.add(event.placed(owing)));
+        debt.forEach(owing -> (liftsUnstated(result) ? withHolds : withheld).add(event.placed(owing)));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));
@@ -69,7 +71,8 @@ final class Delivery {
     StandingBans.among(context, entries, results).forEach(rejections::putIfAbsent);
     Origin live = Origin.live(origin.source());
     context.deliver(live, withheld, activity);
-    context.deliver(live, deadLetters.keep(rejections), activity);
+    withHolds.addAll(deadLetters.keep(rejections));
+ context.deliver(live, withHolds, activity);
   }
 
   /** Why the user must hear of this outcome; null if there is no need. */
@@ -86,7 +89,7 @@ final class Delivery {
         change instanceof Change.Versioned named && !mixesUnits(result) ? named.version() : null;
     String reason = "staging answers " + result.outcome().label() + ": " + result.reason();
     if (liftsUnstated(result) && !entry.event().canBeReadAgain()) {
-      // If the group merely owed its version, a resend would pay that debt.
+      
       return new Rejection(
           change.id(),
           change.group(),

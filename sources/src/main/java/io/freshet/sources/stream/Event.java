@@ -74,6 +74,11 @@ public interface Event {
     return 0;
   }
 
+  /** Whether its letter is work for its connector, which looks for such letters by position. */
+  default boolean isChore() {
+    return false;
+  }
+
   /** Whether it lacks values that only the item's event just before it can supply. */
   default boolean leavesOutValues() {
     return false;

@@ -46,6 +46,9 @@ public record Letter(
   /** Those of its deletes start with this, while their items are being looked for. */
   public static final String NAMELESS_DELETE = "nameless:";
 
+  /** Those of the events whose items are not known, and for which replies name their source. */
+  public static final String UNNAMED = "unnamed:";
+
   /** Those of the letters that tell of a doubt or ask a question. No topic's name has a colon. */
   public static final String MISSED = "missed:";
 
@@ -187,7 +190,7 @@ public record Letter(
 
   /** Where the source holds the event. */
   public String eventPosition() {
-    String prefix = isRefusedRow() ? RefusedRows.prefix(target().id()) : "";
+    String prefix = isRefusedRow() ? RefusedRows.prefix(target().id()) : UNNAMED;
     return position.startsWith(prefix) ? position.substring(prefix.length()) : position;
   }
 

@@ -57,7 +57,7 @@ public final class LetterPass {
     replay =
         source == null
             ? null
-            : new Replay(context, origin, letters, source, asNew, new EarlierLetters(letters));
+            : new Replay(context, origin, letters, source, asNew, new OtherLetters(letters));
   }
 
   public Tally one(String position) throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
@@ -18,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Placeholders {
   static final int STAMP = VersionJson.MAX_SOURCE_PARTS;
 
+  private final BooleanSupplier isSince07;
   private long lastStamp;
+
+  Placeholders(BooleanSupplier isSince07) {
+    this.isSince07 = isSince07;
+  }
 
   /**
    * The clock only keeps a stamp apart from those of earlier readers; it orders nothing.
@@ -29,7 +35,7 @@ final class Placeholders {
     Version floor = Version.max(cell.marks().given(), cell.marks().absentAt());
     Version reached = requireNonNullElse(Version.max(cell.latest(), floor), Version.of(0));
     Version base = requireNonNullElse(contested, reached);
-    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + (isSince07.getAsBoolean() ? Cell.UNREAD_EVENT : 0);
     lastStamp = Math.max(now, Math.max(lastStamp, reached.part(STAMP)) + 1);
     return Version.of(IntStream.range(0, STAMP).mapToLong(base::part).toArray())
         .withPart(STAMP, lastStamp);

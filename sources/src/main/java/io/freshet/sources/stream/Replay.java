@@ -1,5 +1,7 @@
 package io.freshet.sources.stream;
 
+import io.freshet.staging.rules.Holds;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -49,22 +51,47 @@ record Replay(
     DeadLetters letters,
     Source source,
     boolean asNew,
-    EarlierLetters earlier) {
+    OtherLetters others) {
   /**
    * @param done the letters that staging has now, or that were overtaken
-   * @param keptAnew those whose events are now kept as refused rows, under other positions
+   * @param keptAnew those whose events are now kept under other positions
    */
   record Result(List<Letter> done, List<Letter> keptAnew) {}
 
   private record Attempt(Letter letter, Reading reading) {}
 
   Result run(List<Letter> page) throws InterruptedException {
-    earlier.turnTo(page);
-    List<List<Attempt>> rounds = new ArrayList<>();
-    Map<Target, Integer> counts = new HashMap<>();
-    Multiset<Letter> open = HashMultiset.create();
-    List<Attempt> attempts = read(page);
+    others.turnTo(page);
+    Result first = runOnce(page);
+    // A later letter may have overtaken the one that kept a partial event back.
+    Set<Target> advanced = new HashSet<>();
+    first.done().stream().filter(one -> !one.withholdsNothing()).forEach(one -> advanced.add(one.target()));
+    List<Letter> again =
+        page.stream()
+            .filter(one -> !one.withholdsNothing() && advanced.contains(one.target()))
+            .filter(one -> !first.done().contains(one) && !first.keptAnew().contains(one))
+            .toList();
+    if (again.isEmpty()) {
+      return first;
+    }
+    others.forget(first.done());
+    Result second = runOnce(again);
+    return new Result(
+        Stream.concat(first.done().stream(), second.done().stream()).toList(),
+        Stream.concat(first.keptAnew().stream(), second.keptAnew().stream()).toList());
+  }
+
+  private Result runOnce(List<Letter> page) throws InterruptedException {
+    List<List<Attempt>> rounds = new ArrayList<>(); Map<Target, Integer> counts = new HashMap<>(); Multiset<Letter> open = HashMultiset.create(); List<Attempt> attempts = read(page);
     Set<Letter> rivals = rivalCreations(attempts);
+    Set<Long> ofDeletes = new HashSet<>();
+    for (Attempt attempt : attempts) {
+      Version hold = attempt.letter().placeholder();
+      if (source.mayBeHalfOfAnUpdate(attempt.reading())) {
+        others.forget(List.of(attempt.letter()));
+        if (hold != null) { ofDeletes.add(hold.part(Placeholders.STAMP)); }
+      }
+    }
     for (Attempt attempt : attempts) {
       open.add(attempt.letter());
       Target target = attempt.reading().target();
@@ -76,7 +103,7 @@ record Replay(
     }
     Result result = new Result(new ArrayList<>(), new ArrayList<>());
     for (List<Attempt> round : rounds) {
-      send(round, rivals, result);
+      send(round, rivals, ofDeletes, result);
     }
     // An event that is about two items has been tried for each.
     Multisets.removeOccurrences(open, result.done());
@@ -87,7 +114,7 @@ record Replay(
         keptAnew);
   }
 
-  /** In the order of the events. */
+  /** In the order of the events, but for the deletes that a later event may undo. */
   private List<Attempt> read(List<Letter> page) throws InterruptedException {
     List<Letter> declared = page.stream().filter(this::isDeclaredNew).toList();
     Iterator<@Nullable Change> recreated =
@@ -103,7 +130,9 @@ record Replay(
         attempts.add(new Attempt(letter, part));
       }
     }
-    attempts.sort(Comparator.comparing(attempt -> attempt.letter().eventPosition()));
+    attempts.sort(
+        Comparator.comparing((Attempt attempt) -> source.mayBeHalfOfAnUpdate(attempt.reading()))
+            .thenComparing(attempt -> attempt.letter().eventPosition()));
     return attempts;
   }
 
@@ -133,7 +162,10 @@ record Replay(
         .collect(Collectors.toSet());
   }
 
-  private void send(List<Attempt> round, Set<Letter> rivals, Result result)
+  /**
+   * @param ofDeletes the stamps of the holds of the page's deletes that may be half of an update
+   */
+  private void send(List<Attempt> round, Set<Letter> rivals, Set<Long> ofDeletes, Result result)
       throws InterruptedException {
     List<Reading> readings =
         source.completed(context, round.stream().map(Attempt::reading).toList());
@@ -144,10 +176,15 @@ record Replay(
     List<Attempt> sent = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     List<Attempt> failed = new ArrayList<>();
+ Map<Event, Rejection> refused = new LinkedHashMap<>();
     for (int i = 0; i < round.size(); i++) {
       Attempt attempt = new Attempt(round.get(i).letter(), readings.get(i));
       Change change = attempt.reading().change();
-      if (wentWithItsItem(attempt, rows)) {
+      Rejection anew = toKeepAnew(attempt);
+      if (anew != null) {
+        refused.put(attempt.reading().event(), anew);
+        result.keptAnew().add(attempt.letter());
+      } else if (wentWithItsItem(attempt, rows)) {
         result.done().add(attempt.letter());
       } else if (attempt.reading().rejection() != null) {
         failed.add(attempt);
@@ -163,7 +200,7 @@ record Replay(
           sent.add(attempt);
           changes.add(attempt.reading().event().placed(toSend(attempt, removal, row)));
         }
-      } else if (!awaitsAnEarlierLetter(attempt, change, rows, result)) {
+      } else if (!awaitsAnEarlierLetter(attempt, change, rows, result) && !awaitsALaterLetter(attempt, change, rows, ofDeletes)) {
         Row row = requireNonNull(rows.get(Target.of(change)));
         if (!row.isDeleted() || !rivals.contains(attempt.letter())) {
           sent.add(attempt);
@@ -173,11 +210,10 @@ record Replay(
     }
     Iterator<WriteResult> answers =
         DroppedAmendments.judge(context, changes, context.writeOrFail(origin, changes)).iterator();
-    Map<Event, Rejection> refused = new LinkedHashMap<>();
     for (Attempt attempt : sent) {
       Event event = attempt.reading().event();
       Change change = requireNonNull(attempt.reading().change());
-      WriteResult answer = answers.next();
+      WriteResult answer = answers.next(); 
       Rejection rejection = Delivery.judge(context, new Batch.Entry(change, event), answer);
       if (rejection != null) {
         failed.add(new Attempt(attempt.letter(), Reading.refused(event, rejection)));
@@ -193,8 +229,34 @@ record Replay(
         result.keptAnew().add(attempt.letter());
       }
     }
-    var _ = letters.keep(refused);
+    var _ = context.writeOrFail(origin, letters.keep(refused));
     withhold(failed, rows, result);
+  }
+
+  /** Why an event that can be read by now needs a letter at another position; null if it does not. */
+  private @Nullable Rejection toKeepAnew(Attempt attempt) throws InterruptedException {
+    Letter letter = attempt.letter();
+    Reading reading = attempt.reading();
+    if (reading.event().isChore()) {
+      return letter.isChore() || letter.position().startsWith(Letter.MISSED) ? null : reading.rejection();
+    }
+    Target target = reading.target();
+    boolean mayPrecedeItsInsert =
+        letter.position().startsWith(Letter.UNNAMED)
+            && source.mayBeHalfOfAnUpdate(reading)
+            && others.hasUnnamedAfterThePage();
+    return target != null && mayPrecedeItsInsert
+        ? new Rejection(target.id(), target.group(), null, "it may be half of an update whose other event had not been replayed; replay it again")
+        : null;
+  }
+
+  /** The letter that withholds the row may be the insert that makes an update of this delete. */
+  private boolean awaitsALaterLetter(Attempt attempt, Change change, Map<Target, Row> rows, Set<Long> ofDeletes) {
+    Cell cell = requireNonNull(rows.get(Target.of(change))).cell(change.group());
+    return source.mayBeHalfOfAnUpdate(attempt.reading())
+        && cell.owed() != null
+        && !cell.owed().equals(change instanceof Change.Versioned named ? named.version() : null)
+        && !ofDeletes.contains(Holds.stampOf(cell));
   }
 
   /** The earlier event may be a takedown, which this one leaves out and so must not lift. */
@@ -204,7 +266,7 @@ record Replay(
     Target target = Target.of(change);
     return !Batch.unstatedIn(change).isEmpty()
         && requireNonNull(rows.get(target)).cell(target.group()).owed() != null
-        && earlier.remain(attempt.letter(), target, result.done());
+        && others.hasEarlier(attempt.letter(), target, result.done());
   }
 
   /** The tombstone may have dropped the row's own delete, so nothing else would overtake it. */

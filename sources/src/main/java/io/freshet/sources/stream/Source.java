@@ -55,6 +55,9 @@ public interface Source {
     return List.of();
   }
 
+  /** Takes over what the entry of this name had learned under the configuration before. */
+  default void succeed(Source earlier) {}
+
   /** The context in which the ids of its events and its letters are written and read. */
   default Context viewOf(Context cluster, Activity activity) {
     return cluster;
@@ -105,6 +108,11 @@ public interface Source {
   /** Reads dead letters' events again, under the present settings, in the letters' order. */
   default List<Reading> reread(Context context, List<Letter> letters) throws InterruptedException {
     return letters.stream().map(Letter::unread).toList();
+  }
+
+  /** Whether it is a delete that a later event of its row may show to be half of an update. */
+  default boolean mayBeHalfOfAnUpdate(Reading reading) {
+    return false;
   }
 
   /** The readings, judged by what staging holds now where their events alone do not say enough. */

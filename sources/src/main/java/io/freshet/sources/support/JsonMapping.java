@@ -189,7 +189,9 @@ public record JsonMapping(
       return BooleanNode.TRUE.equals(
           ConversionTable.convert(new Document(document.at(path.pointer())), FieldType.BOOLEAN));
     } catch (InvalidInputException e) {
-      throw new InvalidInputException("expected true or false at " + Names.quote(path.text()));
+      throw new InvalidInputException(
+          "expected true or false at %s; if that is the time of a soft delete, map it to a field, and name that under serve.until"
+              .formatted(Names.quote(path.text())));
     }
   }
 

@@ -25,7 +25,7 @@ class DeadLetterTest extends KafkaFixture {
     assertThat(rig.sources.discard("events", late).join().discarded()).isEqualTo(1);
     assertThat(rig.letters("events"))
         .extracting(DeadLetter::position)
-        .containsExactly(topic + "-0-000000000001");
+        .containsExactly("unnamed:" + topic + "-0-000000000001");
   }
 
   @Test

@@ -181,9 +181,9 @@ class EventsTest extends KafkaFixture {
     rig.expectState("events", "paused", "resume the source");
     assertThat(rig.shown("here", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("there", "catalog")).isEqualTo("withdrawn");
-    assertThat(rig.shown("by hand", "catalog")).isEqualTo("{}");
-    rig.sources.resume("events").join();
-    rig.expectState("events", "running", "");
+    assertThat(rig.shown("by hand", "catalog")).isEqualTo("pending");
+    assertThat(rig.isServed("by hand")).isFalse();
+    rig.sources.resume("events").join(); rig.expectState("events", "running", "");
     assertThat(rig.shown("by hand", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'new'}");
     change(0, "c", 6, "here", "'rev':1,'title':'new'");

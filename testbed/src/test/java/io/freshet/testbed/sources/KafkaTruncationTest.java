@@ -227,16 +227,15 @@ class KafkaTruncationTest extends KafkaFixture {
   }
 
   @Test
-  void truncationOnlyAsksBeforeAnUpgradeIsFinished() {
-    rig = new Rig(yaml(CATALOG), folder);
-    rig.level = Release.LEVEL_06 - 1;
-    rig.start();
-    event("c", "videos", "first");
-    event("c", "films", "other");
+  void valueOfAnotherWriterIsWithheldUntilTheAnswerThatKeepsIt() {
+    start(CATALOG);
+    rig.write(new Change.Put(ItemId.of("imported"), 0, Version.of(1), Fields.EMPTY));
     truncate("videos");
+    assertThat(rig.isServed("imported")).isFalse();
 
-    assertThat(shown("first", "other")).containsExactly("withdrawn", "{}");
-    assertThat(rig.letters("events")).hasSize(1);
+    discard(rig.letters("events").getFirst());
+    rig.expect("imported", "catalog", "{}");
+    assertThat(rig.isServed("imported")).isTrue();
   }
 
   @Test
@@ -305,7 +304,7 @@ class KafkaTruncationTest extends KafkaFixture {
     event("c", "films", "a");
     truncate("films");
     DeadLetter question = rig.letters("events").getFirst();
-    assertThat(shown("old")).containsExactly("{}");
+    assertThat(shown("old")).containsExactly("pending");
     CompletableFuture<Void> gate = rig.holdBack(Change.Withdraw.class::isInstance);
     rig.sources.resume("events").join();
 

@@ -4,8 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Tells one replay whether a letter's item has an earlier letter that is still there. */
-final class EarlierLetters {
+/** Tells one replay which other letters of an item are still there, beyond its present page. */
+final class OtherLetters {
   private final DeadLetters letters;
 
   /** The hashes of the targets of the letters before the page, as far as they have been listed. */
@@ -14,8 +14,9 @@ final class EarlierLetters {
   private String listedUpTo = "";
   private List<Letter> page = List.of();
   private boolean isListed;
+ private final Set<Letter> harmless = new HashSet<>();
 
-  EarlierLetters(DeadLetters letters) {
+  OtherLetters(DeadLetters letters) {
     this.letters = letters;
   }
 
@@ -23,12 +24,17 @@ final class EarlierLetters {
   void turnTo(List<Letter> next) {
     page = next;
     isListed = false;
+    harmless.clear();
+  }
+
+  /** Takes note of letters on the page that are done, or are known to be no takedowns. */
+ void forget(List<Letter> some) { harmless.addAll(some);
   }
 
   /**
    * @param done the page's letters that have been replayed by now
    */
-  boolean remain(Letter letter, Target target, List<Letter> done) throws InterruptedException {
+  boolean hasEarlier(Letter letter, Target target, List<Letter> done) throws InterruptedException {
     listUpToThePage();
     return left.contains(hashOf(target))
         || page.stream()
@@ -36,7 +42,13 @@ final class EarlierLetters {
                 !other.withholdsNothing()
                     && other.position().compareTo(letter.position()) < 0
                     && other.target().equals(target)
-                    && !done.contains(other));
+                    && !harmless.contains(other) && !done.contains(other));
+  }
+
+  /** Whether a letter after the page names no item, and so may be of any. */
+  boolean hasUnnamedAfterThePage() throws InterruptedException {
+    return letters.list(page.getLast().position(), 1).stream()
+        .anyMatch(letter -> letter.position().startsWith(Letter.UNNAMED));
   }
 
   private void listUpToThePage() throws InterruptedException {

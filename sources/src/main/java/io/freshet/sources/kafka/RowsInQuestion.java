@@ -1,5 +1,6 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.staging.rules.Holds;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -14,21 +15,17 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer.
- * Release 0.5.0 would never lift such a hold, so until an upgrade is finished there is only the
- * question. The {@link Sweeper}'s thread uses it.
+ * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer. The {@link Sweeper}'s thread uses it.
  */
-record RowsOfOtherNames(KafkaSource source, Context context, Activity activity) {
+record RowsInQuestion(KafkaSource source, Context context, Activity activity) {
   private interface Choice {
     boolean has(ItemId id, Cell cell, int shard);
   }
 
   void withhold(Truncation truncation) throws InterruptedException {
-    if (!context.isSince06()) {
-      return;
-    }
+    
     change(
-        truncation::mayEnd,
+        (id, cell, shard) -> truncation.judge(id, cell, shard) == Evidence.Verdict.UNSURE && Holds.stampOf(cell) == 0,
         (id, cell) ->
             new Change.Withhold(
                 id, cell.group(), requireNonNull(cell.latest()), Cell.TABLE_IN_DOUBT));
