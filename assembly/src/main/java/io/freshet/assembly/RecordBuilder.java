@@ -269,7 +269,10 @@ public final class RecordBuilder {
       if (group != null && group.inputs().isEmpty() && isNeeded(group) && cell.mayBeTruncated()) {
         return "its row of " + group.name() + " may have been truncated";
       }
-      if (group != null && group.inputs().isEmpty() && cell.isHeldForAnUnreadEvent() && configuration.decidesWhatIsServed(group)) {
+      if (group != null
+          && group.inputs().isEmpty()
+          && cell.isHeldForAnUnreadEvent()
+          && configuration.decidesWhatIsServed(group)) {
         return "a dead letter of %s may be its takedown or its delete".formatted(group.name());
       }
       if (group != null && group.many() && configuration.leadsToAVerdict(group)) {

@@ -23,7 +23,8 @@ final class NewSettings {
           new Entry(
               "paths.absent_is_null",
               text -> text.findValues("paths").stream().anyMatch(it -> it.has("absent_is_null"))),
-          ofASource("paths/key_pattern"), ofASource("database"), //
+          ofASource("paths/key_pattern"),
+          ofASource("database"), //
           ofASource("unchecked"));
 
   private NewSettings() {}

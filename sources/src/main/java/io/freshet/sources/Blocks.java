@@ -1,6 +1,5 @@
 package io.freshet.sources;
 
-import java.util.Optional;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -14,6 +13,7 @@ import io.freshet.sources.stream.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -71,7 +71,8 @@ final class Blocks {
   }
 
   void succeed(Blocks earlier) {
-    sources.forEach((name, source) -> Optional.ofNullable(earlier.sources.get(name)).ifPresent(source::succeed));
+    sources.forEach((name, source) ->
+        Optional.ofNullable(earlier.sources.get(name)).ifPresent(source::succeed));
   }
 
   Source source(String name) {

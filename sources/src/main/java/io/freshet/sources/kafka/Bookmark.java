@@ -27,7 +27,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
    *
    * @param beganAt when reading began at the oldest event, or the last sweep was called for
    * @param eventAt a time up to which every event was read. Both are milliseconds since 1970
-   * @param deletedKey the hash of the last event's key if it was Debezium's delete, which is odd; one less if it could not be read; and else 0
+   * @param deletedKey the hash of the last event's key if it was Debezium's delete, which is odd;
+   *     one less if it could not be read; and else 0
    * @param snapshot as in {@link KafkaEvent.Past}
    * @param origin likewise
    * @param clockLead likewise
@@ -45,7 +46,9 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
       long clockLead,
       long holeAt,
       long holeUntil,
-      boolean hasMarkers, boolean hasOtherKeys, Gtids gtids) {
+      boolean hasMarkers,
+      boolean hasOtherKeys,
+      Gtids gtids) {
     static final Trail NONE = beginningAt(0);
 
     static Trail beginningAt(long millis) {
@@ -92,7 +95,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
             number.applyAsLong("lead"),
             number.applyAsLong("hole"),
             number.applyAsLong("hole_until"),
-            Boolean.parseBoolean(values.get("markers")), values.containsKey("keys"),
+            Boolean.parseBoolean(values.get("markers")),
+            values.containsKey("keys"),
             values.containsKey("gtids") ? Gtids.parse(values.get("gtids")) : Gtids.NONE),
         Boolean.parseBoolean(values.get("sweep")));
   }
@@ -109,7 +113,8 @@ record Bookmark(String life, long reader, Filling filling, Trail trail, boolean 
         + (",lost_at=" + filling.lostAt() + ",began=" + trail.beganAt)
         + (",event=" + trail.eventAt + ",deleted=" + trail.deletedKey)
         + (",blocked=" + trail.snapshot + ",origin=" + trail.origin + ",hole=" + trail.holeAt)
-        + (trail.hasOtherKeys ? ",keys=other" : "") + (trail.clockLead == 0 ? "" : ",lead=" + trail.clockLead)
+        + (trail.hasOtherKeys ? ",keys=other" : "")
+        + (trail.clockLead == 0 ? "" : ",lead=" + trail.clockLead)
         + (trail.gtids.equals(Gtids.NONE) ? "" : ",gtids=" + trail.gtids.text())
         + (",hole_until="
             + trail.holeUntil

@@ -1,9 +1,9 @@
 package io.freshet.sources.kafka;
 
-import java.util.ArrayList;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.support.Context;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +15,7 @@ public final class Doubts {
   public static @Nullable String first(Context context, String source, DeadLetters letters)
       throws InterruptedException {
     // In this order, since an approval comes before its letter goes, and stays until it is done.
-    List<Letter> gaps =
-        letters(letters).stream()
-            .filter(letter -> !Gaps.isNotice(letter))
-            .toList();
+    List<Letter> gaps = letters(letters).stream().filter(letter -> !Gaps.isNotice(letter)).toList();
     if (!gaps.isEmpty()) {
       return describe(gaps.getFirst().position(), gaps.getFirst().reason());
     }

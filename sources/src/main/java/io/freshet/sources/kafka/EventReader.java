@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
@@ -25,6 +24,7 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.JsonMapping;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +168,7 @@ final class EventReader {
     private @Nullable Life life;
     private @Nullable ItemId foundId;
     private boolean changesId;
- private boolean isOfNoItem;
+    private boolean isOfNoItem;
     private String transaction = "";
     private long sentAt;
 
@@ -185,17 +185,35 @@ final class EventReader {
       boolean namesNoItem = event().isChore();
       ItemId id = namesNoItem ? null : orNull(this::id);
       ItemId item = children == null ? null : orNull(() -> mapping.idOf(document));
-      if (children != null) { if (id != null && item != null) { children.noteUnfit(id, item); } } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
+      if (children != null) {
+        if (id != null && item != null) {
+          children.noteUnfit(id, item);
+        }
+      } else if (id == null && !namesNoItem && format == Format.DEBEZIUM) {
         id = idInKey(event.key());
       }
       Version version =
           id == null || traits.contains(Trait.PRECEDES_TOMBSTONE) ? null : orNull(this::version);
-      noteIf(Trait.UNREAD, format == Format.DEBEZIUM && log == null && !namesNoItem && !event.isTombstone());
-      noteIf(Trait.UNNAMED, !namesNoItem && (id == null || (children != null && item == null)) && !isOfNoItem && mayEndItems());
+      noteIf(
+          Trait.UNREAD,
+          format == Format.DEBEZIUM && log == null && !namesNoItem && !event.isTombstone());
+      noteIf(
+          Trait.UNNAMED,
+          !namesNoItem
+              && (id == null || (children != null && item == null))
+              && !isOfNoItem
+              && mayEndItems());
       // A version that is merely owed would leave the item in searches.
       boolean mayDelete =
-          owns && (document.isMissingNode() || !Objects.equals(orNull(() -> mapping.isDeleted(document)), false));
-      return new Rejection(id, group, version, reason, mayDelete && version != null ? Rejection.Kind.CONTESTED : Rejection.Kind.UNUSABLE);
+          owns
+              && (document.isMissingNode()
+                  || !Objects.equals(orNull(() -> mapping.isDeleted(document)), false));
+      return new Rejection(
+          id,
+          group,
+          version,
+          reason,
+          mayDelete && version != null ? Rejection.Kind.CONTESTED : Rejection.Kind.UNUSABLE);
     }
 
     /** Any event of Debezium's may be a truncation. Release 0.6.0 would name no source for one. */
@@ -248,7 +266,7 @@ final class EventReader {
       inLog = envelope.inLog;
       transaction = envelope.transaction();
       sentAt = envelope.sentAt();
- isOfNoItem = envelope.isNull(mapping.id()) && !envelope.lacksOldRow();
+      isOfNoItem = envelope.isNull(mapping.id()) && !envelope.lacksOldRow();
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -437,7 +455,9 @@ final class EventReader {
       return inKey
               && (event.key() != null || event.isTombstone())
               && mapping.id().find(document) == null
-          ? keys.idOf(event.key(), event.past().hasOtherKeys() && mapping.statements().isInForce().getAsBoolean())
+          ? keys.idOf(
+              event.key(),
+              event.past().hasOtherKeys() && mapping.statements().isInForce().getAsBoolean())
           : mapping.idOf(document);
     }
 

@@ -123,6 +123,15 @@ final class Framing {
     return event.with(key, value, flaw).sharing(schemas);
   }
 
+  /** Whether the registry would have to be asked before the event's value could be read. */
+  boolean lacksSchemaOf(KafkaEvent event) {
+    byte[] value = event.value();
+    return registry != null
+        && value != null
+        && SchemaRegistry.isFramed(value)
+        && !registry.hasSchemaOf(value);
+  }
+
   private boolean mayBeText(byte[] key) {
     byte[] bare = SchemaRegistry.bare(key);
     return SchemaRegistry.isFramedByHeader(key)

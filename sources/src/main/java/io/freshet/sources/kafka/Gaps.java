@@ -1,7 +1,7 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.stream.Reading;
 import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Proof;
@@ -9,6 +9,7 @@ import io.freshet.model.json.Json;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Letter;
+import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;

@@ -68,7 +68,7 @@ record KafkaEvent(
    * @param holeAt where compaction took unread events that may have been of its item
    * @param mayOvertake whether other partitions may have older events that are still unread
    * @param doubtsMarkers whether a hole that was taken for a transaction's marker may be
-   * compaction's
+   *     compaction's
    * @param hasOtherKeys whether an event before it had a key that is not its id
    */
   record Past(
@@ -78,11 +78,19 @@ record KafkaEvent(
       long clockLead,
       long holeAt,
       boolean mayOvertake,
-      boolean doubtsMarkers, boolean hasOtherKeys) {
+      boolean doubtsMarkers,
+      boolean hasOtherKeys) {
     static final long NO_HOLE = -1;
     static final Past UNKNOWN = new Past(0, 0, 0, 0, NO_HOLE, false, false);
 
-    Past(long stream, long snapshot, long origin, long clockLead, long holeAt, boolean mayOvertake, boolean doubtsMarkers) {
+    Past(
+        long stream,
+        long snapshot,
+        long origin,
+        long clockLead,
+        long holeAt,
+        boolean mayOvertake,
+        boolean doubtsMarkers) {
       this(stream, snapshot, origin, clockLead, holeAt, mayOvertake, doubtsMarkers, false);
     }
   }
@@ -140,7 +148,14 @@ record KafkaEvent(
         Objects.requireNonNullElse(letter.epoch(), 0),
         0,
         new Past(
-            stream, 0, 0, 0, content.path("compacted_from").asLong(Past.NO_HOLE), false, false, content.has("other_keys")),
+            stream,
+            0,
+            0,
+            0,
+            content.path("compacted_from").asLong(Past.NO_HOLE),
+            false,
+            false,
+            content.has("other_keys")),
         bytes(content, "key"),
         bytes(content, "version"),
         bytes(content, "value"),
@@ -301,7 +316,8 @@ record KafkaEvent(
     if (past.hasOtherKeys()) {
       content.put("other_keys", true);
     }
-    if (fromDebezium) { content.put("from_debezium", true);
+    if (fromDebezium) {
+      content.put("from_debezium", true);
     }
     return content;
   }

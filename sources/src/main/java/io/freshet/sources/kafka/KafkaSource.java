@@ -30,7 +30,6 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.JsonMapping;
-import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
@@ -321,7 +320,9 @@ public final class KafkaSource implements Source {
             "fields",
             "deleted",
             "create",
-            "key", RecordKeys.PATTERN, "ignore",
+            "key",
+            RecordKeys.PATTERN,
+            "ignore",
             Statements.ABSENT_IS_NULL);
     boolean debezium = format == EventReader.Format.DEBEZIUM;
     if (debezium && group.lookup() != null && !paths.get("version").isGiven()) {
@@ -684,7 +685,9 @@ public final class KafkaSource implements Source {
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
     return paddedIds.passed(
-        context, new StoredCheck(context, group, () -> {}, null, null).passed(new ReplayedDeletes(this).passed(context, readings)));
+        context,
+        new StoredCheck(context, group, () -> {}, null, null)
+            .passed(new ReplayedDeletes(this).passed(context, readings)));
   }
 
   /**

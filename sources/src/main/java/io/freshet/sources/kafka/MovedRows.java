@@ -174,7 +174,8 @@ final class MovedRows {
         continue;
       }
       if (before != null && !before.event().is(Trait.KEEPS_ITS_ID)) {
-        passed.add(event.is(Trait.UNREAD) ? ReplayedDeletes.keptBack(before.delete()) : before.delete());
+        passed.add(
+            event.is(Trait.UNREAD) ? ReplayedDeletes.keptBack(before.delete()) : before.delete());
       }
       if (target == null || !mayBeHalf(reading)) {
         passed.add(reading);
@@ -194,7 +195,8 @@ final class MovedRows {
                   reading,
                   hid != null
                       ? hid
-                      : (cell.owed() != null || (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY))))))) {
+                      : (cell.owed() != null
+                          || (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY))))))) {
         passed.add(reading);
       } else if (bytes > maxBytes) {
         if (mayBeStaged) {

@@ -115,7 +115,9 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
 
   /** The position of a gap or a chore has a colon. */
   private static boolean isOpen(Letter letter) {
-    return letter.whole() && (!letter.position().contains(":") || letter.position().startsWith(Letter.UNNAMED)) && !letter.hasMark(MARK);
+    return letter.whole()
+        && (!letter.position().contains(":") || letter.position().startsWith(Letter.UNNAMED))
+        && !letter.hasMark(MARK);
   }
 
   private void end(Set<Letter> gone, boolean keepsMarked) throws InterruptedException {

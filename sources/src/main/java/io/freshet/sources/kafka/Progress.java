@@ -40,7 +40,7 @@ final class Progress {
   private long holeUntil;
   private boolean hasMetAHole;
   private boolean hasMarkers;
- private boolean hasOtherKeys;
+  private boolean hasOtherKeys;
   private Gtids gtids;
   private boolean mayHaveLostAnId;
   private long lastEnd;
@@ -62,7 +62,7 @@ final class Progress {
     holeAt = start.trail().holeAt();
     holeUntil = start.trail().holeUntil();
     hasMarkers = start.trail().hasMarkers();
- hasOtherKeys = start.trail().hasOtherKeys();
+    hasOtherKeys = start.trail().hasOtherKeys();
     gtids = start.trail().gtids();
   }
 
@@ -120,7 +120,7 @@ final class Progress {
     moveTo(reached);
     hasReadAllUpTo(trail.eventAt());
     deletedKey = trail.deletedKey();
- hasOtherKeys = trail.hasOtherKeys();
+    hasOtherKeys = trail.hasOtherKeys();
     snapshot = trail.snapshot();
     origin = trail.origin();
     clockLead.adopt(trail.clockLead());
@@ -224,7 +224,8 @@ final class Progress {
             clockLead.millis(),
             followsAHole ? holeAt : KafkaEvent.Past.NO_HOLE,
             mayOvertake,
-            hasMarkers && !isCurrent, hasOtherKeys),
+            hasMarkers && !isCurrent,
+            hasOtherKeys),
         canBeReadAgain);
   }
 
@@ -232,7 +233,10 @@ final class Progress {
   void after(Event event, byte @Nullable [] key) {
     deletedKey = 0;
     if (event instanceof ReadEvent read) {
-      deletedKey = read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE) ? hash(key) : read.is(ReadEvent.Trait.UNREAD) ? hash(key) - 1 : 0;
+      deletedKey =
+          read.is(ReadEvent.Trait.PRECEDES_TOMBSTONE)
+              ? hash(key)
+              : read.is(ReadEvent.Trait.UNREAD) ? hash(key) - 1 : 0;
       hasOtherKeys |= read.is(ReadEvent.Trait.HAS_OTHER_KEY);
       mayHaveLostAnId |= read.is(ReadEvent.Trait.ID_OUTSIDE_KEY) && read.event().followsAHole();
       Gtids.Gtid gtid = read.gtid();
@@ -294,7 +298,9 @@ final class Progress {
             clockLead.millis(),
             holeAt,
             holeUntil,
-            hasMarkers, hasOtherKeys, gtids);
+            hasMarkers,
+            hasOtherKeys,
+            gtids);
     Bookmark bookmark =
         new Bookmark(
             start.life(), start.reader(), start.filling(), trail, isSweepOwed || mayHaveLostAnId);

@@ -1,18 +1,18 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.config.Names;
-import io.freshet.model.config.Setting;
-import com.google.common.base.Splitter;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Names;
+import io.freshet.model.config.Setting;
 import io.freshet.model.json.Json;
 import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -31,7 +31,8 @@ record RecordKeys(@Nullable JsonPath idInKey, @Nullable String pattern) {
   static RecordKeys read(Setting paths) {
     Setting pattern = paths.get(PATTERN);
     if (pattern.isGiven() && paths.get("key").isGiven()) {
-      throw pattern.error("is for keys that are text, and paths.key for those that are JSON; give one");
+      throw pattern.error(
+          "is for keys that are text, and paths.key for those that are JSON; give one");
     }
     if (pattern.isGiven() && Splitter.on(ID).splitToList(pattern.text()).size() != 2) {
       throw pattern.error("needs {id} once, as in \"video:{id}\"");
@@ -44,7 +45,8 @@ record RecordKeys(@Nullable JsonPath idInKey, @Nullable String pattern) {
   /** Whether a record shows that its topic's keys, of which nothing is stated, are not its ids. */
   boolean differs(byte @Nullable [] key, @Nullable JsonNode id) {
     // A key that is binary or JSON is refused for that.
-    boolean isText = key != null && key.length > 0 && (key[0] & 0xff) >= ' ' && key[0] != '{' && key[0] != '"';
+    boolean isText =
+        key != null && key.length > 0 && (key[0] & 0xff) >= ' ' && key[0] != '{' && key[0] != '"';
     return isText
         && idInKey == null
         && pattern == null
@@ -96,8 +98,11 @@ record RecordKeys(@Nullable JsonPath idInKey, @Nullable String pattern) {
   private static String idIn(String key, String pattern) {
     String prefix = pattern.substring(0, pattern.indexOf(ID));
     String suffix = pattern.substring(prefix.length() + ID.length());
-    if (key.length() <= prefix.length() + suffix.length() || !key.startsWith(prefix) || !key.endsWith(suffix)) {
-      throw new InvalidInputException("its key " + Names.quote(key) + " does not fit paths.key_pattern");
+    if (key.length() <= prefix.length() + suffix.length()
+        || !key.startsWith(prefix)
+        || !key.endsWith(suffix)) {
+      throw new InvalidInputException(
+          "its key " + Names.quote(key) + " does not fit paths.key_pattern");
     }
     return key.substring(prefix.length(), key.length() - suffix.length());
   }

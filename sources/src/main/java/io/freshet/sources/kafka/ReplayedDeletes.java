@@ -65,9 +65,13 @@ record ReplayedDeletes(KafkaSource source) {
     Target target = requireNonNull(delete.target());
     Change.Place place = requireNonNull(delete.event().inStream());
     Change.Place value = row.cell(target.group()).marks().rowAt();
-    if (isTombstone(delete)) { return !place.liesBefore(value); }
+    if (isTombstone(delete)) {
+      return !place.liesBefore(value);
+    }
     // The later row is the same item's, or else its life has ended the earlier item.
-    if (value != null && value.wasMadeAfter(place)) { return false; }
+    if (value != null && value.wasMadeAfter(place)) {
+      return false;
+    }
     MovedRows pairs = new MovedRows(source, Long.MAX_VALUE);
     Map<Target, Row> stored = Map.of(target, row);
     return !pairs.passed(List.of(delete), stored, 0).isEmpty()

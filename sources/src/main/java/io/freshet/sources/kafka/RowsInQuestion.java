@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.staging.rules.Holds;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -11,11 +10,13 @@ import io.freshet.sources.reload.Evidence.Verdict;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.staging.rules.Holds;
 import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer. The {@link Sweeper}'s thread uses it.
+ * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer.
+ * The {@link Sweeper}'s thread uses it.
  */
 record RowsInQuestion(KafkaSource source, Context context, Activity activity) {
   private interface Choice {
@@ -23,9 +24,11 @@ record RowsInQuestion(KafkaSource source, Context context, Activity activity) {
   }
 
   void withhold(Truncation truncation) throws InterruptedException {
-    
+
     change(
-        (id, cell, shard) -> truncation.judge(id, cell, shard) == Evidence.Verdict.UNSURE && Holds.stampOf(cell) == 0,
+        (id, cell, shard) ->
+            truncation.judge(id, cell, shard) == Evidence.Verdict.UNSURE
+                && Holds.stampOf(cell) == 0,
         (id, cell) ->
             new Change.Withhold(
                 id, cell.group(), requireNonNull(cell.latest()), Cell.TABLE_IN_DOUBT));

@@ -1,9 +1,9 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.runtime.UnavailableException;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Evidence;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.stream.DeadLetters;
@@ -60,7 +60,7 @@ final class Sweeper {
   private @Nullable SnapshotArrival inQuestion;
 
   private boolean mayFindAnEnd;
-  
+
   private volatile long answered;
   private volatile long choresSettled;
   private volatile long namelessSettled;
@@ -73,7 +73,7 @@ final class Sweeper {
     this.context = context;
     this.activity = activity;
     this.gaps = gaps;
-    
+
     questions = new Questions(context, activity, gaps, source.group.name());
     takedowns = new StandingTakedowns(context, activity, source.group);
     reloads = new Reloads(source, context, activity, questions, takedowns);
@@ -177,7 +177,7 @@ final class Sweeper {
       if (mayBeAsking && (looks || work() != null)) {
         mayBeAsking = takeAnswers();
       }
-      
+
       mayBeAsking |= doChores();
       if (looks) {
         mayFindAnEnd = mayFindAnEnd && missingEnds.look(this::awaitOtherPartitions);
@@ -185,7 +185,7 @@ final class Sweeper {
         mayBeAsking |= reloads.fromLookup();
         mayBeAsking |= source.isDebezium && startOvers.review(this);
         takedowns.review();
- lookForReplayedChores();
+        lookForReplayedChores();
         lookAt = System.nanoTime() + LOOK_GAP_NANOS;
       }
     }
@@ -372,7 +372,8 @@ final class Sweeper {
       Event event = source.reread(context, List.of(letter)).getFirst().event();
       if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
         try (Topics topics = source.topics(activity)) {
-          new RowsInQuestion(source, context, activity).withhold(Truncation.of(truncation, epochs.beganAt(), source, topics));
+          new RowsInQuestion(source, context, activity)
+              .withhold(Truncation.of(truncation, epochs.beganAt(), source, topics));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -70,6 +70,7 @@ final class TopicReader {
   private final Failovers failovers;
   private final Sink sink;
   private final TopicScout scout;
+  private final RegistryWait registry;
   private final LateRows lateRows;
   private final Bases bases;
 
@@ -116,7 +117,8 @@ final class TopicReader {
     this.sweeper = sweeper;
     this.gaps = gaps;
     EarlyHolds earlyHolds = new EarlyHolds(context, activity);
-    scout = new TopicScout(source, activity, earlyHolds);
+    registry = new RegistryWait(activity);
+    scout = new TopicScout(source, activity, earlyHolds, registry);
     sink = new Sink(earlyHolds.keptIn(context), Origin.live(activity.name()), activity);
     childKeys = ChildKeys.of(source, context, activity.secrets());
     outages = new ConnectOutages(source, activity.secrets());
@@ -139,7 +141,7 @@ final class TopicReader {
   void run() throws InterruptedException {
     Admin admin = source.admin(activity.secrets());
     try (sink;
-        Task _ = scout.start(sink::isThrottled, withheld::mayHide);
+        Task _ = scout.start(() -> sink.isThrottled() || registry.isWaiting(), withheld::mayHide);
         lateRows;
         bases;
         lender;
@@ -271,14 +273,16 @@ final class TopicReader {
         }
         List<ConsumerRecord<byte[], byte[]>> read = records.records(partition);
         Decoder decoder =
-            new Decoder(
-                source,
-                activity.secrets(),
-                read,
-                record ->
-                    at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null));
+            registry.until(() ->
+                new Decoder(
+                    source,
+                    activity.secrets(),
+                    read,
+                    record ->
+                        at.eventOf(record, isCurrent, mayOvertake, source.group.lookup() != null)));
         for (int i = 0; i < read.size(); i++) {
-          Decoder.Decoded decoded = decoder.get(i);
+          int index = i;
+          Decoder.Decoded decoded = registry.until(() -> decoder.get(index));
           bytes += decoded.event().bytes();
           read(decoded, read.get(i).timestamp(), at, readings);
         }
@@ -568,7 +572,8 @@ final class TopicReader {
       sink.flush();
       gaps.noteUnnamed(unnamed.get());
     }
-    if (readings.stream().anyMatch(TopicReader::isChore)) { sink.flush();
+    if (readings.stream().anyMatch(TopicReader::isChore)) {
+      sink.flush();
       if (readings.stream().anyMatch(TopicReader::isNameless)) {
         sweeper.noteNamelessDelete();
       } else {

@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.stream.EarlyHolds;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
@@ -21,9 +22,9 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads ahead of a reader that staging keeps throttling, and hides the items whose takedowns and
- * deletes wait in the topic. It stages no value and moves no offset, so the reader still takes
- * every event in its turn.
+ * Reads ahead of a reader that staging keeps throttling, or that waits for a schema, and hides the
+ * items whose takedowns and deletes wait in the topic. It stages no value and moves no offset, so
+ * the reader still takes every event in its turn.
  */
 final class TopicScout {
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -31,6 +32,7 @@ final class TopicScout {
   private final KafkaSource source;
   private final Activity activity;
   private final EarlyHolds holds;
+  private final RegistryWait registry;
 
   /** The reader has staged every event before these. */
   private volatile Map<TopicPartition, OffsetAndMetadata> staged = Map.of();
@@ -40,13 +42,14 @@ final class TopicScout {
 
   private long followedAt = System.nanoTime() - PERIOD.toNanos();
 
-  TopicScout(KafkaSource source, Activity activity, EarlyHolds holds) {
+  TopicScout(KafkaSource source, Activity activity, EarlyHolds holds, RegistryWait registry) {
+    this.registry = registry;
     this.source = source;
     this.activity = activity;
     this.holds = holds;
   }
 
-  Task start(BooleanSupplier isThrottled, Predicate<Reading> hides) {
+  Task start(BooleanSupplier isHeldUp, Predicate<Reading> hides) {
     return Task.heavy(
         "kafka-scout",
         activity,
@@ -54,8 +57,8 @@ final class TopicScout {
           while (true) {
             Thread.sleep(PERIOD);
             // A child's event does not say which item it belongs to by now.
-            if (isThrottled.getAsBoolean() && !staged.isEmpty() && !source.group.isOfChildRows()) {
-              readWhile(isThrottled, hides);
+            if (isHeldUp.getAsBoolean() && !staged.isEmpty() && !source.group.isOfChildRows()) {
+              readWhile(isHeldUp, hides);
             }
           }
         });
@@ -79,7 +82,7 @@ final class TopicScout {
     return holds.takePassed(byStream);
   }
 
-  private void readWhile(BooleanSupplier isThrottled, Predicate<Reading> hides)
+  private void readWhile(BooleanSupplier isHeldUp, Predicate<Reading> hides)
       throws InterruptedException {
     Map<TopicPartition, OffsetAndMetadata> starts = staged;
     // Events that have expired meanwhile are the reader's to report.
@@ -89,13 +92,13 @@ final class TopicScout {
       consumer.assign(starts.keySet());
       starts.forEach((partition, at) ->
           consumer.seek(partition, Math.max(at.offset(), scouted.getOrDefault(partition, 0L))));
-      while (isThrottled.getAsBoolean()) {
+      while (isHeldUp.getAsBoolean()) {
         ConsumerRecords<byte[], byte[]> records = consumer.poll(PERIOD);
         List<Reading> hiding = new ArrayList<>();
         for (TopicPartition partition : records.partitions()) {
-          long stream = streamOf(partition, requireNonNull(starts.get(partition)));
+          KafkaEvent.Past past = pastOf(partition, requireNonNull(starts.get(partition)));
           for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-            read(record, stream).parts().stream().filter(hides).forEach(hiding::add);
+            read(record, past).stream().filter(hides).forEach(hiding::add);
           }
         }
         holds.place(hiding);
@@ -106,12 +109,26 @@ final class TopicScout {
     }
   }
 
-  private Reading read(ConsumerRecord<byte[], byte[]> record, long stream) {
-    KafkaEvent.Past past =
-        new KafkaEvent.Past(stream, 0, 0, 0, KafkaEvent.Past.NO_HOLE, false, false);
+  private static KafkaEvent.Past pastOf(TopicPartition partition, OffsetAndMetadata at) {
+    boolean hasOtherKeys = Bookmark.parse(at.metadata()).trail().hasOtherKeys();
+    return new KafkaEvent.Past(
+        streamOf(partition, at), 0, 0, 0, KafkaEvent.Past.NO_HOLE, false, false, hasOtherKeys);
+  }
+
+  /** It passes the events whose schemas the registry does not give now. */
+  private List<Reading> read(ConsumerRecord<byte[], byte[]> record, KafkaEvent.Past past) {
     KafkaEvent event = KafkaEvent.of(record, past, source.group.lookup() != null);
-    return source.reader.read(
-        source.framing.translated(event, record.timestamp(), activity.secrets()));
+    if (registry.isWaiting() && source.framing.lacksSchemaOf(event)) {
+      return List.of();
+    }
+    try {
+      return source
+          .reader
+          .read(source.framing.translated(event, record.timestamp(), activity.secrets()))
+          .parts();
+    } catch (UnavailableException _) {
+      return List.of();
+    }
   }
 
   private static long streamOf(TopicPartition partition, OffsetAndMetadata at) {

@@ -112,10 +112,19 @@ public final class SchemaRegistry {
     return Arrays.copyOfRange(framed, 1 + idBytes, framed.length);
   }
 
+  private static Object readId(ByteBuffer in) {
+    return in.get() == BY_NUMBER ? (Object) in.getInt() : new UUID(in.getLong(), in.getLong());
+  }
+
+  /** Whether the schema of a {@linkplain #isFramed framed} value has been fetched. */
+  public boolean hasSchemaOf(byte[] framed) {
+    return schemas.getIfPresent(readId(ByteBuffer.wrap(framed))) != null;
+  }
+
   /** A {@linkplain #isFramed framed} value as JSON. */
   public byte[] value(byte[] framed, Secrets secrets) {
     ByteBuffer in = ByteBuffer.wrap(framed);
-    Object id = in.get() == BY_NUMBER ? (Object) in.getInt() : new UUID(in.getLong(), in.getLong());
+    Object id = readId(in);
     Translator schema = schema(id, secrets);
     try {
       return schema.translate(in);

@@ -205,7 +205,8 @@ final class Batch {
       Target target = new Target(id, rejection.group());
       Slot slot = newest.get(target);
       // A letter that needs the event before it must see what that one has left.
-      int after = slot == null ? 0 : slot.wave() + (announcement != null || mayBeRefused(slot) ? 1 : 0);
+      int after =
+          slot == null ? 0 : slot.wave() + (announcement != null || mayBeRefused(slot) ? 1 : 0);
       wave = Math.max(after, lastDeleteOrCreation.getOrDefault(id, 0));
       note(target, new Slot(wave, -1, true, slot == null ? null : slot.highest()));
     }
@@ -215,7 +216,8 @@ final class Batch {
 
   /** Its letter would then come after those of its wave, though its event is the earlier. */
   private boolean mayBeRefused(Slot slot) {
-    return slot.index() >= 0 && !unstatedIn(wave(slot.wave()).entries().get(slot.index()).change()).isEmpty();
+    return slot.index() >= 0
+        && !unstatedIn(wave(slot.wave()).entries().get(slot.index()).change()).isEmpty();
   }
 
   boolean mustFollow(Batch earlier) {

@@ -57,7 +57,8 @@ final class Delivery {
             group != null && context.mayRemoveFromOwedList(group)
                 ? change.asDebt()
                 : List.of(change.asAnnouncement());
-        debt.forEach(owing -> (liftsUnstated(result) ? withHolds : withheld).add(event.placed(owing)));
+        debt.forEach(
+            owing -> (liftsUnstated(result) ? withHolds : withheld).add(event.placed(owing)));
       }
       if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));
@@ -72,7 +73,7 @@ final class Delivery {
     Origin live = Origin.live(origin.source());
     context.deliver(live, withheld, activity);
     withHolds.addAll(deadLetters.keep(rejections));
- context.deliver(live, withHolds, activity);
+    context.deliver(live, withHolds, activity);
   }
 
   /** Why the user must hear of this outcome; null if there is no need. */
@@ -89,7 +90,7 @@ final class Delivery {
         change instanceof Change.Versioned named && !mixesUnits(result) ? named.version() : null;
     String reason = "staging answers " + result.outcome().label() + ": " + result.reason();
     if (liftsUnstated(result) && !entry.event().canBeReadAgain()) {
-      
+
       return new Rejection(
           change.id(),
           change.group(),

@@ -14,7 +14,7 @@ final class OtherLetters {
   private String listedUpTo = "";
   private List<Letter> page = List.of();
   private boolean isListed;
- private final Set<Letter> harmless = new HashSet<>();
+  private final Set<Letter> harmless = new HashSet<>();
 
   OtherLetters(DeadLetters letters) {
     this.letters = letters;
@@ -28,7 +28,8 @@ final class OtherLetters {
   }
 
   /** Takes note of letters on the page that are done, or are known to be no takedowns. */
- void forget(List<Letter> some) { harmless.addAll(some);
+  void forget(List<Letter> some) {
+    harmless.addAll(some);
   }
 
   /**
@@ -42,7 +43,8 @@ final class OtherLetters {
                 !other.withholdsNothing()
                     && other.position().compareTo(letter.position()) < 0
                     && other.target().equals(target)
-                    && !harmless.contains(other) && !done.contains(other));
+                    && !harmless.contains(other)
+                    && !done.contains(other));
   }
 
   /** Whether a letter after the page names no item, and so may be of any. */

@@ -1,6 +1,5 @@
 package io.freshet.sources.stream;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
@@ -9,6 +8,7 @@ import io.freshet.model.json.VersionJson;
 import io.freshet.staging.rules.Holds;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,9 @@ final class Placeholders {
     Version floor = Version.max(cell.marks().given(), cell.marks().absentAt());
     Version reached = requireNonNullElse(Version.max(cell.latest(), floor), Version.of(0));
     Version base = requireNonNullElse(contested, reached);
-    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) + (isSince07.getAsBoolean() ? Cell.UNREAD_EVENT : 0);
+    long now =
+        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
+            + (isSince07.getAsBoolean() ? Cell.UNREAD_EVENT : 0);
     lastStamp = Math.max(now, Math.max(lastStamp, reached.part(STAMP)) + 1);
     return Version.of(IntStream.range(0, STAMP).mapToLong(base::part).toArray())
         .withPart(STAMP, lastStamp);

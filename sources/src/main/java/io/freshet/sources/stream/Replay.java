@@ -1,7 +1,5 @@
 package io.freshet.sources.stream;
 
-import io.freshet.staging.rules.Holds;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashBasedTable;
@@ -24,11 +22,13 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.rules.EarlyRows;
+import io.freshet.staging.rules.Holds;
 import io.freshet.staging.rules.LogOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +65,9 @@ record Replay(
     Result first = runOnce(page);
     // A later letter may have overtaken the one that kept a partial event back.
     Set<Target> advanced = new HashSet<>();
-    first.done().stream().filter(one -> !one.withholdsNothing()).forEach(one -> advanced.add(one.target()));
+    first.done().stream()
+        .filter(one -> !one.withholdsNothing())
+        .forEach(one -> advanced.add(one.target()));
     List<Letter> again =
         page.stream()
             .filter(one -> !one.withholdsNothing() && advanced.contains(one.target()))
@@ -82,14 +84,19 @@ record Replay(
   }
 
   private Result runOnce(List<Letter> page) throws InterruptedException {
-    List<List<Attempt>> rounds = new ArrayList<>(); Map<Target, Integer> counts = new HashMap<>(); Multiset<Letter> open = HashMultiset.create(); List<Attempt> attempts = read(page);
+    List<List<Attempt>> rounds = new ArrayList<>();
+    Map<Target, Integer> counts = new HashMap<>();
+    Multiset<Letter> open = HashMultiset.create();
+    List<Attempt> attempts = read(page);
     Set<Letter> rivals = rivalCreations(attempts);
     Set<Long> ofDeletes = new HashSet<>();
     for (Attempt attempt : attempts) {
       Version hold = attempt.letter().placeholder();
       if (source.mayBeHalfOfAnUpdate(attempt.reading())) {
         others.forget(List.of(attempt.letter()));
-        if (hold != null) { ofDeletes.add(hold.part(Placeholders.STAMP)); }
+        if (hold != null) {
+          ofDeletes.add(hold.part(Placeholders.STAMP));
+        }
       }
     }
     for (Attempt attempt : attempts) {
@@ -176,7 +183,7 @@ record Replay(
     List<Attempt> sent = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     List<Attempt> failed = new ArrayList<>();
- Map<Event, Rejection> refused = new LinkedHashMap<>();
+    Map<Event, Rejection> refused = new LinkedHashMap<>();
     for (int i = 0; i < round.size(); i++) {
       Attempt attempt = new Attempt(round.get(i).letter(), readings.get(i));
       Change change = attempt.reading().change();
@@ -200,7 +207,8 @@ record Replay(
           sent.add(attempt);
           changes.add(attempt.reading().event().placed(toSend(attempt, removal, row)));
         }
-      } else if (!awaitsAnEarlierLetter(attempt, change, rows, result) && !awaitsALaterLetter(attempt, change, rows, ofDeletes)) {
+      } else if (!awaitsAnEarlierLetter(attempt, change, rows, result)
+          && !awaitsALaterLetter(attempt, change, rows, ofDeletes)) {
         Row row = requireNonNull(rows.get(Target.of(change)));
         if (!row.isDeleted() || !rivals.contains(attempt.letter())) {
           sent.add(attempt);
@@ -213,7 +221,7 @@ record Replay(
     for (Attempt attempt : sent) {
       Event event = attempt.reading().event();
       Change change = requireNonNull(attempt.reading().change());
-      WriteResult answer = answers.next(); 
+      WriteResult answer = answers.next();
       Rejection rejection = Delivery.judge(context, new Batch.Entry(change, event), answer);
       if (rejection != null) {
         failed.add(new Attempt(attempt.letter(), Reading.refused(event, rejection)));
@@ -233,12 +241,16 @@ record Replay(
     withhold(failed, rows, result);
   }
 
-  /** Why an event that can be read by now needs a letter at another position; null if it does not. */
+  /**
+   * Why an event that can be read by now needs a letter at another position; null if it does not.
+   */
   private @Nullable Rejection toKeepAnew(Attempt attempt) throws InterruptedException {
     Letter letter = attempt.letter();
     Reading reading = attempt.reading();
     if (reading.event().isChore()) {
-      return letter.isChore() || letter.position().startsWith(Letter.MISSED) ? null : reading.rejection();
+      return letter.isChore() || letter.position().startsWith(Letter.MISSED)
+          ? null
+          : reading.rejection();
     }
     Target target = reading.target();
     boolean mayPrecedeItsInsert =
@@ -246,12 +258,17 @@ record Replay(
             && source.mayBeHalfOfAnUpdate(reading)
             && others.hasUnnamedAfterThePage();
     return target != null && mayPrecedeItsInsert
-        ? new Rejection(target.id(), target.group(), null, "it may be half of an update whose other event had not been replayed; replay it again")
+        ? new Rejection(
+            target.id(),
+            target.group(),
+            null,
+            "it may be half of an update whose other event had not been replayed; replay it again")
         : null;
   }
 
   /** The letter that withholds the row may be the insert that makes an update of this delete. */
-  private boolean awaitsALaterLetter(Attempt attempt, Change change, Map<Target, Row> rows, Set<Long> ofDeletes) {
+  private boolean awaitsALaterLetter(
+      Attempt attempt, Change change, Map<Target, Row> rows, Set<Long> ofDeletes) {
     Cell cell = requireNonNull(rows.get(Target.of(change))).cell(change.group());
     return source.mayBeHalfOfAnUpdate(attempt.reading())
         && cell.owed() != null

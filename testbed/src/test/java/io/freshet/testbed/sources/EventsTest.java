@@ -183,7 +183,8 @@ class EventsTest extends KafkaFixture {
     assertThat(rig.shown("there", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("by hand", "catalog")).isEqualTo("pending");
     assertThat(rig.isServed("by hand")).isFalse();
-    rig.sources.resume("events").join(); rig.expectState("events", "running", "");
+    rig.sources.resume("events").join();
+    rig.expectState("events", "running", "");
     assertThat(rig.shown("by hand", "catalog")).isEqualTo("withdrawn");
     assertThat(rig.shown("again", "catalog")).isEqualTo("{'title':'new'}");
     change(0, "c", 6, "here", "'rev':1,'title':'new'");

@@ -8,7 +8,6 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
 import java.util.List;
 import java.util.Set;

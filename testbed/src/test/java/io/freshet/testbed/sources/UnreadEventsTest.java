@@ -93,7 +93,10 @@ class UnreadEventsTest extends KafkaFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"not JSON", "{'version':2,'gone_at':'2026-01-01T00:00:00Z','fields':{'title':'a'}}"})
+      strings = {
+        "not JSON",
+        "{'version':2,'gone_at':'2026-01-01T00:00:00Z','fields':{'title':'a'}}"
+      })
   void eventOfTheOwnerThatMayBeADeleteHidesItsItem(String event) {
     start("group: catalog, paths: {deleted: gone_at}");
     send(0, "a", "{'version':1,'gone_at':null,'fields':{'title':'a'}}");
@@ -117,8 +120,7 @@ class UnreadEventsTest extends KafkaFixture {
         }
         """;
     int id = registry.idOf(Map.of("schemaType", "PROTOBUF", "schema", schema), true);
-    start(
-        "group: verdict, paths: {fields: {state: verdict, reason: note}}, " + registry.setting());
+    start("group: verdict, paths: {fields: {state: verdict, reason: note}}, " + registry.setting());
     branch(id, "hidden", 1, 3, "taken_down");
     branch(id, "hidden", 2, 5, "upheld");
     branch(id, "ruled", 1, 5, "taken_down");
@@ -166,7 +168,11 @@ class UnreadEventsTest extends KafkaFixture {
     Rig.eventually(() -> {
       String after = "";
       while (after != null) {
-        after = rig.sources.replay("events", new DeadLetter.Selection(null, after, atOnce)).join().next();
+        after =
+            rig.sources
+                .replay("events", new DeadLetter.Selection(null, after, atOnce))
+                .join()
+                .next();
       }
       assertThat(rig.letters("events")).isEmpty();
     });
@@ -230,13 +236,35 @@ class UnreadEventsTest extends KafkaFixture {
   }
 
   @Test
+  void takedownOfAKnownSchemaDoesNotWaitBehindAnUnknownOne() {
+    start("group: verdict, paths: {fields: .}, " + registry.setting());
+    rig.write(new Change.Put(ItemId.of("a"), 0, Version.of(1), Fields.of("item")));
+    verdict("a", 1, "listed", true);
+    settle();
+    assertThat(rig.isServed("a")).isTrue();
+    registry.isDown = true;
+    verdict("b", 1, "listed", false);
+    verdict("a", 2, "taken_down", true);
+    Rig.eventually(() -> assertThat(rig.isServed("a")).isFalse());
+
+    registry.catchUp();
+    registry.isDown = false;
+    rig.expect("a", "verdict", "{'state':'taken_down'}");
+    rig.expect("b", "verdict", "{'state':'listed'}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
   void knownSchemasOutlastAChangeOfConfiguration() {
     String yaml = yaml("group: verdict, paths: {fields: .}, " + registry.setting());
     rig = new Rig(yaml, folder).start();
     verdict("a", 1, "listed", true);
     rig.expect("a", "verdict", "{'state':'listed'}");
     registry.isDown = true;
-    rig.node.apply(yaml.replace("sources:", "  added: {lookup: {url: \"http://localhost:1/{id}\"}, fields: {n: long}}\nsources:"));
+    rig.node.apply(
+        yaml.replace(
+            "sources:",
+            "  added: {lookup: {url: \"http://localhost:1/{id}\"}, fields: {n: long}}\nsources:"));
     Rig.eventually(() -> assertThat(rig.sources.status().join()).hasSize(2));
 
     verdict("a", 2, "taken_down", true);

@@ -48,7 +48,10 @@ class UnreadHistoriesTest extends KafkaFixture {
   private record Step(Kind kind, boolean isLate, boolean insertIsLate, boolean isKeyless) {
     @Override
     public String toString() {
-      return (isLate ? "late " : "") + (isKeyless ? "keyless " : "") + kind + (kind == Kind.REPLACE && insertIsLate ? " with a late insert" : "");
+      return (isLate ? "late " : "")
+          + (isKeyless ? "keyless " : "")
+          + kind
+          + (kind == Kind.REPLACE && insertIsLate ? " with a late insert" : "");
     }
   }
 
@@ -116,7 +119,7 @@ class UnreadHistoriesTest extends KafkaFixture {
     assertThat(revealed).isEmpty();
     for (int seed = 0; seed < SEEDS; seed++) {
       List<Step> history = histories.get("late" + seed);
- int shown = seed;
+      int shown = seed;
       assertThat(resultOf("late" + seed))
           .as(() -> describe("late" + shown))
           .isEqualTo(resultOf("timely" + seed));
@@ -132,10 +135,13 @@ class UnreadHistoriesTest extends KafkaFixture {
     List<String> left = new ArrayList<>();
     List<DeadLetter> page = rig.letters("events");
     while (!page.isEmpty()) {
-      page.stream().filter(it -> id.equals(it.item())).forEach(it -> left.add(it.position() + " " + it.reason()));
+      page.stream()
+          .filter(it -> id.equals(it.item()))
+          .forEach(it -> left.add(it.position() + " " + it.reason()));
       page = rig.sources.deadLetters("events", page.getLast().position(), 1000).join();
     }
-    return "%s: %s%n%s%n%s%n%s".formatted(id, histories.get(id), rig.appliedTo(id), rig.cell(id, group), left);
+    return "%s: %s%n%s%n%s%n%s"
+        .formatted(id, histories.get(id), rig.appliedTo(id), rig.cell(id, group), left);
   }
 
   private String configuration(String format, String rank) {
@@ -156,7 +162,10 @@ class UnreadHistoriesTest extends KafkaFixture {
             topic,
             group,
             format,
-            registry.setting() + ", paths: {ignore: " + (isDebezium ? "after" : "fields") + ".rank}");
+            registry.setting()
+                + ", paths: {ignore: "
+                + (isDebezium ? "after" : "fields")
+                + ".rank}");
   }
 
   private List<Step> historyOf(Random random) {
