@@ -63,6 +63,11 @@ public record ClusterMap(
     return gap.closes(under) && (isSince06() || gap.kind().closedBefore06());
   }
 
+  /** Which recovery founded the control group that decided it; 0 for the cluster's first group. */
+  public long recovery() {
+    return Recoveries.of(version);
+  }
+
   public boolean isSince06() {
     return level >= Release.LEVEL_06;
   }

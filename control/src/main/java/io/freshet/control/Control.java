@@ -1,5 +1,9 @@
 package io.freshet.control;
 
+import io.freshet.control.wire.NodeReport;
+import io.freshet.control.recovery.Holdings;
+import io.freshet.control.recovery.Recovery;
+import io.freshet.control.recovery.Promises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Consensus;
@@ -49,6 +53,8 @@ public final class Control {
   private final WatermarkExchange watermarks;
   private final Metadata metadata;
   private final Admin admin;
+  private final Recovery recovery;
+  private final Holdings holdings;
   private IntFunction<CompletableFuture<Long>> heads =
       _ -> CompletableFuture.failedFuture(new UnavailableException("staging has not started"));
 
@@ -68,7 +74,9 @@ public final class Control {
     this.env = env;
     this.consensus = consensus;
     local = new LocalLayout(env);
-    long incarnation = new KeeperService(env).incarnation();
+    Promises promises = new Promises(env, local);
+    KeeperService keeper = new KeeperService(env);
+    long incarnation = keeper.incarnation();
     watermarks = new WatermarkExchange(env.loop(), local::latest, incarnation);
     LeaderLink link = new LeaderLink(env, local, node, watermarks);
     seat = new ControlSeat(env, consensus, local, link, node, cluster);
@@ -83,6 +91,21 @@ public final class Control {
     local.onChange(() -> cuts.follow(local.latest().epochs()));
     metadata = new MetadataClient(env, link);
     admin = new AdminClient(env, local, link, seat, validator);
+    recovery = new Recovery(env, consensus, local, seat.groups());
+    holdings =
+        new Holdings(
+            env,
+            consensus,
+            local,
+            seat.groups(),
+            promises,
+            () ->
+                NodeReport.newBuilder()
+                    .setSelf(heartbeats.self())
+                    .setIncarnation(incarnation)
+                    .setIsRecovering(recovery.isRunning())
+                    .setHearsLeader(link.recentLeader() != null)
+                    .setCutMillis(Math.max(cuts.millis(), keeper.millis())));
     CutClock clock =
         new CutClock(
             env,
@@ -161,18 +184,22 @@ public final class Control {
 
   /** Whether this node has a store of the control group, or is getting one. */
   public boolean hasStore() {
-    return seat.replica() != null;
+    return !seat.groups().all().isEmpty();
   }
 
   /** Whether it has one that it has not purged, such as a new copy of another member's. */
   public boolean hasUnpurgedStore() {
-    Replica<ControlMachine, ?> replica = seat.replica();
-    ControlMachine machine = replica == null ? null : replica.machine();
-    return replica != null && (machine == null || !machine.wasPurged());
+    return seat.groups().all().stream()
+        .map(Replica::machine)
+        .anyMatch(machine -> machine == null || !machine.wasPurged());
   }
 
   public Admin admin() {
     return admin;
+  }
+
+  public Recovery recovery() {
+    return recovery;
   }
 
   /**
@@ -181,7 +208,9 @@ public final class Control {
    */
   public <M extends StateMachine<R>, R> ShardReplicas<M, R> hostShards(
       ShardReplicas.Machines<M> machines) {
-    return new ShardHost<>(env, consensus, local, heartbeats, watermarks, machines);
+    ShardHost<M, R> host = new ShardHost<>(env, consensus, local, heartbeats, watermarks, machines);
+    holdings.readShardsBy(host::led);
+    return host;
   }
 
   /** Tells the cluster how warm this node is. One that never says counts as ready. */

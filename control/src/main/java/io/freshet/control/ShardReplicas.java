@@ -1,5 +1,7 @@
 package io.freshet.control;
 
+import io.freshet.control.wire.LedShard;
+import java.util.function.Function;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.wire.ShardReport;
@@ -24,6 +26,9 @@ public interface ShardReplicas<M extends StateMachine<R>, R> {
 
   /** Tells the control leader how a shard stands while this node leads it, and null after that. */
   void report(int shard, @Nullable ShardReport report);
+
+  /** Says how to read, for a recovery of the control group, what a shard's own log knows. */
+  void describeBy(Function<M, LedShard.Builder> description);
 
   /** Tells it how many items a shard has that this node leads. */
   void reportItems(int shard, long items);

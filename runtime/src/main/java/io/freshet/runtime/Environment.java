@@ -32,6 +32,11 @@ public record Environment(
     return share.of(heapBytes());
   }
 
+  /** Whether a later recovery has shut out the control group that this recovery founded. */
+  public boolean hasShutOut(long recovery) {
+    return recovery < rpc.recovery() && has(Defence.RECOVERY_FENCE);
+  }
+
   public boolean has(Defence defence) {
     return defences.contains(defence);
   }

@@ -72,6 +72,19 @@ public interface Rpc {
   void joinCluster(String id);
 
   /**
+   * The number of the latest recovery of its cluster's control group that this node knows to have
+   * begun; 0 if there was none. Every message carries it, so a node has it before it acts on
+   * anything from a peer that has it. A node without a cluster takes it from nobody.
+   */
+  long recovery();
+
+  /** Raises that number, unless it is as high already. Call it on the loop. */
+  void reachRecovery(long number);
+
+  /** Runs a listener on the loop whenever that number rises, before any message is acted on. */
+  void watchRecoveries(Runnable watcher);
+
+  /**
    * The handler's future may complete on any thread. Its failure reaches the caller as a plain
    * {@link UnavailableException} with the same message. A broken invariant (an {@link Error} or a
    * {@link com.google.common.base.VerifyException}) stops this node.

@@ -1,5 +1,7 @@
 package io.freshet.staging;
 
+import io.freshet.staging.wire.Lineage;
+import io.freshet.control.wire.LedShard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -95,6 +97,7 @@ public final class StagingService {
     this.fetcher = new RowFetcher(env);
     Executor writer = env.workers().serial("staging-write-back");
     this.replicas = host.host((shard, store) -> open(shard, store, writer));
+    replicas.describeBy(this::describe);
     this.client = new StagingClient(env, cluster, this::knownLeader);
     this.room = new Room(env, cluster);
     this.crowding = new Crowding(env, cluster);
@@ -189,6 +192,21 @@ public final class StagingService {
     replicaCount = Math.max(1, replicas.local().size());
     ShardState first = Splits.firstState(map().placement(shard));
     return new Shard(env, store, first, writer, this::cacheBytesPerShard);
+  }
+
+  private LedShard.Builder describe(Shard shard) {
+    Lineage lineage = shard.splits().lineage();
+    LedShard.Builder led =
+        LedShard.newBuilder()
+            .setHead(shard.sequence())
+            .setSealedAt(lineage.getParentSealedAt())
+            .setOpenedAt(lineage.getOpenedAt());
+    lineage.getHandoversList().forEach(handover -> led.addChildren(handover.getChild()));
+    Configuration own = shard.configuration();
+    Configuration known = map().configuration();
+    return own != null && (known == null || own.version() > known.version())
+        ? led.setConfiguration(own.encode())
+        : led;
   }
 
   private ClusterMap map() {

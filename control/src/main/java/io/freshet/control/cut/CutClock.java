@@ -1,5 +1,6 @@
 package io.freshet.control.cut;
 
+import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -67,6 +68,23 @@ public final class CutClock {
   /** On the leader: the moment of the loop's clock as of which the released time is not behind. */
   public long currentAsOfNanos() {
     return isUnused && !isNeeded.getAsBoolean() ? Long.MAX_VALUE : currentAsOfNanos;
+  }
+
+  /**
+   * Carries the time over to a control group that is founded anew, and gives it. It stays 0 if
+   * nothing shows that the cluster kept one.
+   *
+   * @param known the latest that a node has read or kept
+   * @param present by most nodes' clocks. It stands in for a later time that only lost nodes knew
+   */
+  public static long recover(Inherited metadata, long known, long present, boolean isNeeded) {
+    Optional<Metadata.Entry> stored = metadata.get(KEY);
+    if (stored.isEmpty() && known == 0 && !isNeeded) {
+      return 0;
+    }
+    long millis = Longs.max(millisIn(stored), known, present);
+    metadata.put(KEY, ByteString.copyFrom(Longs.toByteArray(millis)));
+    return millis;
   }
 
   private static long millisIn(Optional<Metadata.Entry> stored) {

@@ -1,5 +1,7 @@
 package io.freshet.control.cut;
 
+import io.freshet.control.layout.KeeperPlanner;
+import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.wire.Epoch;
@@ -23,13 +25,13 @@ public final class KeeperService {
       new Rpc.Method<>("cut.keeper", KeeperCall.parser(), KeeperReply.parser());
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private final Loop loop;
+  private final Environment env;
   private final long incarnation;
   private final Map<Integer, List<Long>> sequences = new HashMap<>();
   private final Map<Integer, Long> sealedEpochs = new HashMap<>();
 
   public KeeperService(Environment env) {
-    loop = env.loop();
+    this.env = env;
     incarnation = env.loop().random().nextLong();
     env.rpc().serve(CALL, (_, call) -> completedFuture(answer(call)));
   }
@@ -37,6 +39,11 @@ public final class KeeperService {
   /** Names this run of the process. */
   public long incarnation() {
     return incarnation;
+  }
+
+  /** The latest time of the cut that it has been told; 0 if none. */
+  public long millis() {
+    return Sequences.at(sequences.getOrDefault(0, List.of()), KeeperPlanner.TIME_PLACE);
   }
 
   static CompletableFuture<KeeperReply> call(
@@ -50,10 +57,13 @@ public final class KeeperService {
   private KeeperReply answer(KeeperCall call) {
     KeeperReply.Builder reply = KeeperReply.newBuilder();
     if (call.getAskClock()) {
-      return reply.setClockMillis(loop.wallMillis()).build();
+      return reply.setClockMillis(env.loop().wallMillis()).build();
     }
     if (call.getIncarnation() != incarnation) {
       return reply.setStanding(Standing.STANDING_RESTARTED).build();
+    }
+    if (env.hasShutOut(Recoveries.of(call.getEpoch()))) {
+      return reply.setStanding(Standing.STANDING_SEALED).build();
     }
     if (call.getSeal()) {
       sealedEpochs.merge(call.getRange(), call.getEpoch(), Math::max);

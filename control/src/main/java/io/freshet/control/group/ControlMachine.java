@@ -1,5 +1,8 @@
 package io.freshet.control.group;
 
+import java.util.stream.Stream;
+import io.freshet.control.wire.Inheritance;
+import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -32,6 +35,7 @@ public final class ControlMachine implements StateMachine<Reply> {
   private final Loop loop;
   private final Executor worker;
   private final KeyValueStore store;
+  private final long firstRevision;
   private final MetadataTable metadata = new MetadataTable();
   private final RecentDeltas recent = new RecentDeltas();
 
@@ -42,8 +46,10 @@ public final class ControlMachine implements StateMachine<Reply> {
 
   /**
    * @param worker a serial one, for the store
+   * @param recovery the one that founded this group; 0 for a cluster's first
    */
-  public ControlMachine(Loop loop, Executor worker, KeyValueStore store) {
+  public ControlMachine(Loop loop, Executor worker, KeyValueStore store, long recovery) {
+    this.firstRevision = Recoveries.firstCount(recovery);
     this.loop = loop;
     this.worker = worker;
     this.store = store;
@@ -72,7 +78,17 @@ public final class ControlMachine implements StateMachine<Reply> {
     }
   }
 
-  Layout layout() {
+  /** That of the last entry, which is at or above that of every value. */
+  public long revision() {
+    return firstRevision + applied;
+  }
+
+  /** The values whose keys are above this one, in key order. */
+  public Stream<StoredValue> valuesAfter(String key) {
+    return metadata.under("", key);
+  }
+
+  public Layout layout() {
     return layout;
   }
 
@@ -95,7 +111,8 @@ public final class ControlMachine implements StateMachine<Reply> {
     }
     return switch (command.getKindCase()) {
       case CHANGE -> change(command.getChange());
-      case WRITES -> writeMetadata(index, command.getWrites());
+      case WRITES -> writeMetadata(revision(), command.getWrites());
+      case INHERITANCE -> inherit(command.getInheritance());
 
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -104,14 +121,24 @@ public final class ControlMachine implements StateMachine<Reply> {
   }
 
   /** The gaps enter the layout in the step that stores them, and so reach every node. */
-  private Reply writeMetadata(long index, Writes writes) {
-    Reply reply = metadata.apply(index, writes);
+  private Reply writeMetadata(long revision, Writes writes) {
+    Reply reply = metadata.apply(revision, writes);
     for (StoredValue gaps : metadata.get(Metadata.GAPS)) {
-      if (gaps.getRevision() == index) {
+      if (gaps.getRevision() == revision) {
         change(layout.change().setGaps(gaps.getValue()).build());
       }
     }
     return reply;
+  }
+
+  private Reply inherit(Inheritance piece) {
+    if (!layout.exists()) {
+      piece.getValuesList().forEach(metadata::inherit);
+      if (piece.hasLayout()) {
+        layout = layout.with(piece.getLayout());
+      }
+    }
+    return Reply.getDefaultInstance();
   }
 
   private Reply change(Delta delta) {
@@ -134,7 +161,7 @@ public final class ControlMachine implements StateMachine<Reply> {
 
   /** As {@link KeyValueStore#purge}. It gives false if it has yet to apply a revision. */
   public CompletableFuture<Boolean> purgeOnceAt(long revision, Executor purging) {
-    return applied < revision
+    return revision() < revision
         ? completedFuture(false)
         : writeBack()
             .thenCompose(_ -> Futures.run(loop, purging, store::purge))

@@ -1,5 +1,6 @@
 package io.freshet.control.group;
 
+import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Replica;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlServer {
   /** This node's standing in the cluster. */
   public interface Seat {
-    /** The replica of the control group, if this node has one. */
+    /** The replica of the control group, if this node has one that is not shut out. */
     @Nullable Replica<ControlMachine, Reply> replica();
 
     /** Runs a listener after that replica comes, changes or goes. */
@@ -105,7 +106,8 @@ public final class ControlServer {
       if (machine.layout().exists()) {
         controller = new Controller(env, replica, machine, seat, heads, formerLeader);
         formerLeader = null;
-      } else {
+      } else if (Recoveries.of(machine.revision()) == 0) {
+        // A later group gets its first layout from the recovery that founds it.
         found(replica);
       }
     }

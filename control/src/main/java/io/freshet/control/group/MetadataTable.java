@@ -50,9 +50,16 @@ final class MetadataTable {
     }
   }
 
-  Reply apply(long index, Writes batch) {
+  /** Takes in a value of an earlier control group, with the revision that it had there. */
+  void inherit(StoredValue value) {
+    StoredValue old = values.put(value.getKey(), value);
+    bytes += value.getSerializedSize() - (old == null ? 0 : old.getSerializedSize());
+    dirtyKeys.add(value.getKey());
+  }
+
+  Reply apply(long revision, Writes batch) {
     if (batch.getSession() == 0) {
-      return Reply.newBuilder().setNumber(index).build();
+      return Reply.newBuilder().setNumber(revision).build();
     }
     LastBatch last = lastBatches.getOrDefault(batch.getNode(), LastBatch.getDefaultInstance());
     int order =
@@ -65,7 +72,7 @@ final class MetadataTable {
     if (order > 0) {
       LastBatch.Builder done =
           LastBatch.newBuilder().setSession(batch.getSession()).setNumber(batch.getNumber());
-      batch.getWritesList().forEach(write -> done.addWritten(write(index, write)));
+      batch.getWritesList().forEach(write -> done.addWritten(write(revision, write)));
       last = done.build();
       lastBatches.put(batch.getNode(), last);
       dirtyNodes.add(batch.getNode());
@@ -73,7 +80,7 @@ final class MetadataTable {
     return Reply.newBuilder().addAllWritten(last.getWrittenList()).build();
   }
 
-  private Written write(long index, Write write) {
+  private Written write(long revision, Write write) {
     StoredValue old = values.getOrDefault(write.getKey(), StoredValue.getDefaultInstance());
     if (write.hasExpectedRevision() && write.getExpectedRevision() != old.getRevision()) {
       return Written.WRITTEN_CONFLICT;
@@ -83,7 +90,7 @@ final class MetadataTable {
           StoredValue.newBuilder()
               .setKey(write.getKey())
               .setValue(write.getValue())
-              .setRevision(index)
+              .setRevision(revision)
               .build();
       long limit =
           MAX_BYTES

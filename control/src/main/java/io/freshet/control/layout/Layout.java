@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.Recoveries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.Members;
@@ -76,6 +77,11 @@ public record Layout(
 
   public boolean exists() {
     return version > 0;
+  }
+
+  /** Which recovery founded the control group that decided it; 0 for the cluster's first group. */
+  public long recovery() {
+    return Recoveries.of(version);
   }
 
   public boolean isFollowedBy(Delta delta) {

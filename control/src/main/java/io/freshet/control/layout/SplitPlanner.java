@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.Recoveries;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.Role;
 import io.freshet.control.wire.GroupMembers;
@@ -93,6 +94,8 @@ public final class SplitPlanner {
         .setSplit(
             Split.newBuilder()
                 .setParent(parent.getNumber())
+                // A group that was shut out may have begun another child of this number.
+                .setAttempt(Recoveries.skip(layout.recovery()))
                 .setFirstSequence(report.getSequenceBound()))
         .build();
   }

@@ -388,6 +388,9 @@ public final class AdminClient implements Admin {
     if (rival != null) {
       return rival;
     }
+    if (leader == null && env.hasShutOut(layout.recovery())) {
+      return "a recovery has shut the control group out, and this node has not heard from a new one";
+    }
     if (leader == null) {
       return "no control leader answers: " + link.lastProblem();
     }

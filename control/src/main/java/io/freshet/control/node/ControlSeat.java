@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * So it follows a caller only if their seeds agree.
  */
 public final class ControlSeat implements ControlServer.Seat {
-  private static final String GROUP = "control";
   private static final Duration HELLO_PERIOD = Duration.ofMillis(250);
   private static final int ROUNDS_OF_LISTENING_ALONE = 4;
 
@@ -53,7 +52,7 @@ public final class ControlSeat implements ControlServer.Seat {
   private final List<NodeId> seeds;
   private final List<NodeId> founders;
   private final int nodesToFound;
-  private final HostedGroup<ControlMachine, Reply> group;
+  private final ControlGroups groups;
   private final Set<NodeId> newNodes = new HashSet<>();
 
   /** The new nodes that the founders have not been told of since they last asked here. */
@@ -90,14 +89,7 @@ public final class ControlSeat implements ControlServer.Seat {
           node.networked() ? ROUNDS_OF_LISTENING_TO_A_NETWORK : ROUNDS_OF_LISTENING_ALONE;
       env.rpc().watchStrangers(peer -> stranger = new Stranger(peer, env.loop().nanoTime()));
     }
-    group =
-        new HostedGroup<>(
-            env,
-            consensus,
-            local,
-            GROUP,
-            store -> new ControlMachine(env.loop(), local.worker(), store),
-            this::replicaChanged);
+    groups = new ControlGroups(env, consensus, local, this::replicaChanged);
     consensus.beAdmittedOnlyBy(leader -> local.latest().exists() || seeds.contains(leader));
     env.rpc().listen(Protocol.BULLETIN, this::read);
     env.rpc().listen(Protocol.HELLO, this::greeted);
@@ -108,7 +100,11 @@ public final class ControlSeat implements ControlServer.Seat {
 
   @Override
   public @Nullable Replica<ControlMachine, Reply> replica() {
-    return group.replica();
+    return groups.present();
+  }
+
+  public ControlGroups groups() {
+    return groups;
   }
 
   @Override
@@ -188,14 +184,14 @@ public final class ControlSeat implements ControlServer.Seat {
   private void start() {
     if (local.saved().exists()) {
       followLayout();
-    } else if (group.isHeld()) {
-      group.open(isFounder() ? founders : List.of());
+    } else if (groups.first().isHeld()) {
+      groups.first().open(isFounder() ? founders : List.of());
     }
     sayHello();
   }
 
   private void followLayout() {
-    group.follow(local.saved().controllers(), List.of());
+    groups.follow(local.saved());
   }
 
   private void sayHello() {
@@ -243,7 +239,7 @@ public final class ControlSeat implements ControlServer.Seat {
   }
 
   private void greeted(NodeId from, Hello hello) {
-    if (!isFounder() || local.latest().exists() || group.isHeld()) {
+    if (!isFounder() || local.latest().exists() || groups.first().isHeld()) {
       return;
     }
     newNodes.add(from);
@@ -259,7 +255,7 @@ public final class ControlSeat implements ControlServer.Seat {
           enough ? null : nodesToFound + " new nodes; " + newNodes.size() + " are here";
     }
     if (enough && roundsToListen <= 0) {
-      group.open(founders);
+      groups.first().open(founders);
     }
   }
 

@@ -96,6 +96,11 @@ public final class Heartbeats {
     env.loop().execute(this::beatRegularly);
   }
 
+  /** This node as it describes itself. */
+  public Member self() {
+    return self;
+  }
+
   public void searchReady(int shard, boolean ready) {
     if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
       beatSoon();

@@ -36,7 +36,7 @@ public final class LeaderLink {
   private static final Rpc.Method<Request, Reply> TO_LEADER =
       Protocol.REQUEST.with(Rpc.Detour.OPEN_CALLS);
 
-  private record Contact(NodeId leader, long atNanos) {}
+  private record Contact(NodeId leader, long atNanos, long recovery) {}
 
   private final Environment env;
   private final LocalLayout local;
@@ -82,9 +82,9 @@ public final class LeaderLink {
   }
 
   /** The leader that answered lately, for any thread. */
-  @Nullable NodeId recentLeader() {
+  public @Nullable NodeId recentLeader() {
     Contact last = contact;
-    return last != null && env.loop().nanoTime() - last.atNanos() < CONTACT_LASTS.toNanos()
+    return last != null && !env.hasShutOut(last.recovery()) && env.loop().nanoTime() - last.atNanos() < CONTACT_LASTS.toNanos()
         ? last.leader()
         : null;
   }
@@ -225,13 +225,13 @@ public final class LeaderLink {
             }
           } else {
 
-            answeredBy(to, reply);
             if (sent.getCluster().equals(local.latest().cluster())) {
               local.apply(reply.getDeltasList());
               if (reply.hasLags()) {
                 watermarks.heard(to, reply.getLags(), askedAt);
               }
             }
+            answeredBy(to, reply);
             answer.complete(reply);
           }
         },
@@ -250,7 +250,7 @@ public final class LeaderLink {
       return;
     }
     NodeId answering = reply.hasLeader() ? new NodeId(reply.getLeader()) : node;
-    contact = new Contact(answering, now);
+    contact = new Contact(answering, now, local.latest().recovery());
     hopefulAtNanos = now;
     if (leader == null || reply.hasLeader()) {
       leader = answering;
@@ -297,6 +297,10 @@ public final class LeaderLink {
     Set<NodeId> known =
         new LinkedHashSet<>(Layout.nodeIds(Layout.holders(local.latest().controllers())));
     known.addAll(seeds);
+    if (env.hasShutOut(local.latest().recovery())) {
+      // The new group may be on any nodes.
+      known.addAll(Layout.nodeIds(local.latest().members().keySet()));
+    }
     guesses++;
     return known.isEmpty()
         ? env.self()

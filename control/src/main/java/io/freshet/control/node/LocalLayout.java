@@ -1,5 +1,7 @@
 package io.freshet.control.node;
 
+import io.freshet.runtime.UnavailableException;
+import io.freshet.control.Recoveries;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.group.RecentDeltas;
@@ -49,6 +51,7 @@ public final class LocalLayout implements ClusterView {
     latest = saved;
     var _ = env.level().reach(saved.level());
     env.rpc().joinCluster(saved.cluster());
+    env.rpc().reachRecovery(saved.recovery());
     map = ClusterMaps.with(ClusterMaps.EMPTY, saved.whole());
     saved.members().values().forEach(this::noteAbsence);
     env.loop().repeat(LAZY_SAVE, this::save);
@@ -115,8 +118,15 @@ public final class LocalLayout implements ClusterView {
     long before = latest.version();
     boolean concernsThisNode = false;
     for (Delta delta : deltas) {
+      if (!latest.isFollowedBy(delta) || env.hasShutOut(Recoveries.of(delta.getVersion()))) {
+        continue;
+      }
+      if (holdsShardUnknownTo(delta)) {
+        stopAfterSaving(latest.with(delta));
+        return;
+      }
       // What follows a higher level may be unreadable here, and must not enter an unmarked folder.
-      if (latest.isFollowedBy(delta) && env.level().reach(delta.getLevel())) {
+      if (env.level().reach(delta.getLevel())) {
         concernsThisNode |= concernsThisNode(delta);
         latest = latest.with(delta);
         recent.add(delta);
@@ -131,11 +141,30 @@ public final class LocalLayout implements ClusterView {
     if (before == 0) {
       env.rpc().joinCluster(latest.cluster());
     }
+    env.rpc().reachRecovery(latest.recovery());
     if (concernsThisNode) {
       save();
     }
     changeListeners.forEach(Runnable::run);
     Optional.ofNullable(map()).ifPresent(next -> watchers.forEach(watcher -> watcher.accept(next)));
+  }
+
+  /** A recovery forgets a split that only absent nodes had heard of. Its child never served. */
+  private boolean holdsShardUnknownTo(Delta delta) {
+    return delta.getWhole()
+        && latest.shards().stream().skip(delta.getShardsCount()).anyMatch(this::isHere);
+  }
+
+  /** No part of a running node can give a shard's number back. */
+  private void stopAfterSaving(Layout layout) {
+    Futures.guard(
+        env.loop(),
+        Futures.run(env.loop(), worker, () -> MapFile.write(env.disk(), layout))
+            .thenRun(() ->
+                env.loop()
+                    .fail(
+                        new UnavailableException(
+                            "the control group was recovered without a split that this node had begun; start the node again"))));
   }
 
   private void noteAbsence(Member member) {

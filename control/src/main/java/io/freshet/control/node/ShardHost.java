@@ -1,5 +1,9 @@
 package io.freshet.control.node;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import io.freshet.control.wire.LedShard;
+import java.util.function.Function;
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
@@ -43,6 +47,8 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final Map<Integer, Integer> attempts = new HashMap<>();
   private SortedMap<Integer, Replica<M, R>> replicas = Collections.emptySortedMap();
 
+  private Function<M, LedShard.Builder> description = _ -> LedShard.newBuilder();
+
   public ShardHost(
       Environment env,
       Consensus consensus,
@@ -82,6 +88,34 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   @Override
   public void reportCut(int shard, long currentAsOfNanos) {
     watermarks.proveShard(shard, currentAsOfNanos);
+  }
+
+  @Override
+  public void describeBy(Function<M, LedShard.Builder> given) {
+    description = given;
+  }
+
+  /** The shards that this node leads, each as of a moment at which a majority still followed it. */
+  public CompletableFuture<Map<Integer, LedShard>> led() {
+    Map<Integer, LedShard> led = new TreeMap<>();
+    return Futures.all(
+            replicas.entrySet().stream()
+                .map(shard ->
+                    shard
+                        .getValue()
+                        .readBarrier()
+                        .thenRun(() -> led.put(shard.getKey(), describe(shard.getKey(), shard.getValue())))
+                        .handle((_, failure) -> failure == null))
+                .toList())
+        .thenApply(_ -> led);
+  }
+
+  private LedShard describe(int shard, Replica<M, R> leader) {
+    return description
+        .apply(requireNonNull(leader.machine()))
+        .setMembers(
+            Layout.report(leader.members()).toBuilder().setAttempt(attempts.getOrDefault(shard, 0)))
+        .build();
   }
 
   private void follow() {

@@ -431,6 +431,11 @@ public record Configuration(
     return at(version + 1, indexing, Transition.NONE, epoch, step);
   }
 
+  /** The same, at a version that is so many higher. */
+  public Configuration skipping(long versions) {
+    return at(version + versions, indexing, transition);
+  }
+
   private void requireSettled() {
     if (transition.second() != null) {
       throw new InvalidInputException(

@@ -73,7 +73,10 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   private final List<Consumer<NodeId>> breakWatchers = new CopyOnWriteArrayList<>();
   private final List<Consumer<NodeId>> strangerWatchers = new CopyOnWriteArrayList<>();
 
+  private final List<Runnable> recoveryWatchers = new CopyOnWriteArrayList<>();
+
   private String cluster = "";
+  private volatile long recovery;
 
   private TransportRpc(Loop loop, Transport transport, MeterRegistry meters) {
     this.loop = loop;
@@ -108,6 +111,24 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   public void joinCluster(String id) {
     cluster = id;
     transport.joinCluster(id);
+  }
+
+  @Override
+  public long recovery() {
+    return recovery;
+  }
+
+  @Override
+  public void reachRecovery(long number) {
+    if (number > recovery) {
+      recovery = number;
+      recoveryWatchers.forEach(Runnable::run);
+    }
+  }
+
+  @Override
+  public void watchRecoveries(Runnable watcher) {
+    recoveryWatchers.add(watcher);
   }
 
   @Override
@@ -193,8 +214,17 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     if (header.name().equals(CARRIED)) {
       receiveCarried(from, lane, header, body);
     } else {
-      dispatch(new Path(from, lane, null), header, new Body.Encoded(body));
+      dispatch(new Path(from, lane, null), takeRecovery(header), new Body.Encoded(body));
     }
+  }
+
+  /** Learns of the recovery that a message names, and gives the header as its sender made it. */
+  private Header takeRecovery(Header header) {
+    long number = header.recovery();
+    if (!cluster.isEmpty()) {
+      reachRecovery(number);
+    }
+    return number == 0 ? header : header.withoutRecovery();
   }
 
   private void receiveCarried(NodeId lastHop, Lane lane, Header outer, ByteBuffer bytes) {
@@ -212,7 +242,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     } else if (Transport.clash(to, cluster, from, carried.getCluster()) == null) {
       dispatch(
           new Path(from, lane, lastHop),
-          new Header(Kind.valueOf(carried.getKind()), carried.getCall(), carried.getName()),
+          takeRecovery(new Header(Kind.valueOf(carried.getKind()), carried.getCall(), carried.getName())),
           new Body.Encoded(carried.getBody().asReadOnlyByteBuffer()));
     }
   }
@@ -283,7 +313,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
       LOG.warn(problem);
       throw new UnavailableException(problem);
     } else if (path.carrier() == null) {
-      transport.send(to, path.lane(), header, body);
+      transport.send(to, path.lane(), header.withRecovery(recovery), body);
     } else {
       Carried carried =
           Carried.newBuilder()
@@ -292,7 +322,7 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
               .setCluster(cluster)
               .setKind(header.kind().name())
               .setCall(header.call())
-              .setName(header.name())
+              .setName(header.withRecovery(recovery).name())
               .setBody(body.toByteString())
               .build();
       transport.send(path.carrier(), path.lane(), new Header(Kind.SIGNAL, 0, CARRIED), carried);

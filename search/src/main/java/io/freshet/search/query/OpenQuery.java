@@ -35,6 +35,7 @@ final class OpenQuery<T> {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
   private static final int MOST_DOUBLINGS = 5;
 
+  private final Environment environment;
   private final Loop loop;
   private final Spares spares;
   private final ClusterView cluster;
@@ -69,6 +70,7 @@ final class OpenQuery<T> {
       CutReader cuts,
       Duration timeout,
       Function<Attempt, CompletableFuture<T>> work) {
+    this.environment = environment;
     this.loop = environment.loop();
     this.spares = environment.rpc().spares();
     this.cluster = cluster;
@@ -245,7 +247,10 @@ final class OpenQuery<T> {
     nanosUntilAttempt = loop.nanoTime() - beganNanos;
     work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
         .whenComplete((answer, failure) -> {
-          if (failure == null) {
+          if (environment.hasShutOut(map.recovery())) {
+            // Its keepers may have gone on alone, at a cut that the new ones have passed.
+            startOver("the control group has been recovered meanwhile");
+          } else if (failure == null) {
             result.complete(answer);
           } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
             startOver(String.valueOf(unanswered.getMessage()));

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -51,6 +52,11 @@ public final class RankingChanges {
    */
   public void settleBy(Function<Configuration, @Nullable CompletableFuture<?>> moveCutPast) {
     this.moveCutPast = moveCutPast;
+  }
+
+  /** A recovery's configuration moves every cut on, and no node answers by an earlier one. */
+  public static void recover(Inherited metadata, Configuration recovered) {
+    metadata.put(SETTLED, encoded(recovered.version()));
   }
 
   /** Whether a search that was read under this configuration has final scores. */

@@ -1,5 +1,6 @@
 package io.freshet.search.query.statistics;
 
+import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -84,6 +85,10 @@ public final class WordTables {
   private final NavigableMap<Long, Held> held = new TreeMap<>();
 
   private @Nullable CompletableFuture<Void> renewal;
+
+  /** The recovery whose control group stores the tables that are held. */
+  private long recovery;
+
   private boolean isFailing;
   private long failedNanos;
   private long readNanos;
@@ -124,7 +129,16 @@ public final class WordTables {
     return at(attempt).thenApply(_ -> true);
   }
 
+  /** The stored tables may be older than those that gateways hold, so all begin again. */
+  public static void recover(Inherited metadata) {
+    metadata.deleteAll(PREFIX);
+  }
+
   private CompletableFuture<Choice> at(Attempt attempt) {
+    if (attempt.map().recovery() > recovery) {
+      recovery = attempt.map().recovery();
+      held.clear();
+    }
     long age = attempt.cut().sum();
     boolean isDue = isNextDue(age, attempt.index());
     // A later index's table only stands in: other gateways may not have it yet.

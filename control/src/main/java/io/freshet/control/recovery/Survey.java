@@ -1,0 +1,142 @@
+package io.freshet.control.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.Empty;
+import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.LedShard;
+import io.freshet.control.wire.NodeReport;
+import io.freshet.control.wire.Shard;
+import io.freshet.control.wire.SurveyCall;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
+import io.freshet.runtime.Rpc;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * What the nodes have answered to one question.
+ *
+ * @param newest the newest layout that any of them holds
+ * @param reports by address, from those that answered
+ */
+record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeReport> reports) {
+  private static final Duration TIME_TO_FETCH = Duration.ofSeconds(10);
+
+  /** Asks every node that this layout names, and every node that a newer one names. */
+  static CompletableFuture<Survey> take(Rpc rpc, Layout known, SurveyCall call, Duration timeout) {
+    return new Survey(known, new TreeSet<>(), new TreeMap<>()).complete(rpc, call, timeout);
+  }
+
+  private CompletableFuture<Survey> complete(Rpc rpc, SurveyCall call, Duration timeout) {
+    SortedSet<String> unasked = new TreeSet<>(newest.members().keySet());
+    unasked.add(rpc.self().address());
+    unasked.removeAll(asked);
+    if (unasked.isEmpty()) {
+      return completedFuture(this);
+    }
+    asked.addAll(unasked);
+    return Futures.all(
+            unasked.stream()
+                .map(node ->
+                    rpc.call(new NodeId(node), Holdings.SURVEY, call, timeout)
+                        .thenAccept(report -> reports.put(node, report))
+                        .handle((_, failure) -> failure == null))
+                .toList())
+        .thenCompose(_ -> fetchNewest(rpc))
+        .thenCompose(layout -> new Survey(layout, asked, reports).complete(rpc, call, timeout));
+  }
+
+  private CompletableFuture<Layout> fetchNewest(Rpc rpc) {
+    return highest(NodeReport::getVersion)
+        .filter(best -> best.getValue().getVersion() > newest.version())
+        .map(best ->
+            rpc.call(new NodeId(best.getKey()), Holdings.LAYOUT, Empty.getDefaultInstance(), TIME_TO_FETCH)
+                .thenApply(Layout.NONE::with))
+        .orElseGet(() -> completedFuture(newest));
+  }
+
+  private Optional<Map.Entry<String, NodeReport>> highest(ToLongFunction<NodeReport> number) {
+    return reports.entrySet().stream()
+        .max(Comparator.comparingLong(report -> number.applyAsLong(report.getValue())));
+  }
+
+  SortedSet<String> nodesThat(Predicate<NodeReport> test) {
+    return new TreeSet<>(Maps.filterValues(reports, test::test).keySet());
+  }
+
+  /** The latest recovery that any node knows to have begun. */
+  long recovery() {
+    return reports.values().stream().mapToLong(NodeReport::getRecovery).max().orElse(0);
+  }
+
+  /** The node with the newest store of the control group. */
+  Optional<Map.Entry<String, NodeReport>> survivor() {
+    return highest(report -> report.getStore().getRevision())
+        .filter(best -> best.getValue().hasStore());
+  }
+
+  /** By number, the shards whose leaders answered. */
+  SortedMap<Integer, LedShard> led() {
+    SortedMap<Integer, LedShard> led = new TreeMap<>();
+    List<Shard> shards = newest.shards();
+    for (NodeReport report : reports.values()) {
+      report
+          .getLedMap()
+          .forEach((number, shard) -> {
+            if (number < shards.size()
+                && shard.getMembers().getAttempt() == Layout.attempt(shards.get(number))) {
+              led.merge(number, shard, (one, other) -> one.getHead() > other.getHead() ? one : other);
+            }
+          });
+    }
+    return led;
+  }
+
+  /**
+   * The shards that may hold acknowledged writes, and lack a leader or a majority among these nodes.
+   * A child holds none of its own until its parent is sealed.
+   */
+  List<Integer> shardsLackingMajority(Set<String> nodes) {
+    SortedMap<Integer, LedShard> led = led();
+    SortedSet<Integer> needed = new TreeSet<>();
+    IntStream.range(0, newest.servingShards()).forEach(needed::add);
+    led.values().forEach(shard -> needed.addAll(shard.getChildrenList()));
+    return needed.stream()
+        .filter(number -> {
+          List<String> voters =
+              led.getOrDefault(number, LedShard.getDefaultInstance()).getMembers().getVotersList();
+          return 2 * voters.stream().filter(nodes::contains).count() <= voters.size();
+        })
+        .toList();
+  }
+
+  /** The latest time of the cut that any node has read, kept or been told. */
+  long cutMillis() {
+    return reports.values().stream()
+        .mapToLong(NodeReport::getCutMillis)
+        .reduce(newest.epochs().getFirst().getFloorMillis(), Math::max);
+  }
+
+  /** A time that most nodes' clocks have reached. */
+  long clockMillis() {
+    return reports.values().stream()
+        .map(NodeReport::getClockMillis)
+        .sorted()
+        .toList()
+        .get((reports.size() - 1) / 2);
+  }
+}
