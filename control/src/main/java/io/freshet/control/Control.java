@@ -76,8 +76,7 @@ public final class Control {
     local = new LocalLayout(env);
     Promises promises = new Promises(env, local);
     KeeperService keeper = new KeeperService(env);
-    long incarnation = keeper.incarnation();
-    watermarks = new WatermarkExchange(env.loop(), local::latest, incarnation);
+    watermarks = new WatermarkExchange(env.loop(), local::latest, keeper.incarnation());
     LeaderLink link = new LeaderLink(env, local, node, watermarks);
     seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
@@ -85,7 +84,7 @@ public final class Control {
     new ControlServer(env, seat, reception, watermarks::answer, cluster, this::head).start();
     heartbeats =
         new Heartbeats(
-            env, local, link, deputy, node, cluster.configuration(), incarnation, consensus);
+            env, local, link, deputy, node, cluster.configuration(), keeper::incarnation, consensus);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));
@@ -102,7 +101,7 @@ public final class Control {
             () ->
                 NodeReport.newBuilder()
                     .setSelf(heartbeats.self())
-                    .setIncarnation(incarnation)
+                    .setIncarnation(keeper.incarnation())
                     .setIsRecovering(recovery.isRunning())
                     .setHearsLeader(link.recentLeader() != null)
                     .setCutMillis(Math.max(cuts.millis(), keeper.millis())));

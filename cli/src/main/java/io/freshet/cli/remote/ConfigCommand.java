@@ -144,12 +144,7 @@ public final class ConfigCommand extends CommandGroup {
     }
 
     private void requireYes(String why) {
-      out().flush();
-      if (Optional.ofNullable(System.console())
-          .filter(Console::isTerminal)
-          .map(console -> console.readLine("Type yes to go ahead: "))
-          .filter("yes"::equals)
-          .isEmpty()) {
+      if (!isAnsweredYes()) {
         throw new CommandException("nothing was applied, because " + why);
       }
     }

@@ -18,9 +18,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "keys",
-    header = "Makes, lists and revokes API keys.",
+    header = "Makes, lists, revokes and resumes API keys.",
     description = "Example: freshet keys create website --role search",
-    subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class})
+    subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class, KeysCommand.Resume.class})
 public final class KeysCommand extends CommandGroup {
   @Command(
       name = "create",
@@ -86,9 +86,11 @@ public final class KeysCommand extends CommandGroup {
       return print(
           client.call(Request.of("GET", "/v1/keys")),
           reply ->
-              new TextTable()
-                  .properties("name", "roles", "groups", "filter", "fields")
-                  .print(reply.path("keys"), out()));
+              {
+            TextTable table = new TextTable().properties("name", "roles", "groups", "filter", "fields");
+            boolean anyIsSuspended = reply.path("keys").findValue("suspended") != null;
+            (anyIsSuspended ? table.properties("suspended") : table).print(reply.path("keys"), out());
+          });
     }
   }
 
@@ -117,6 +119,25 @@ public final class KeysCommand extends CommandGroup {
                     + reply.path("refused_everywhere_by").asString()
                     + ".");
           });
+    }
+  }
+
+  @Command(
+      name = "resume",
+      header = "Puts keys back in force that `freshet recover` has suspended.",
+      description = "Example: freshet keys resume website scorer")
+  static final class Resume extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", arity = "1..*")
+    private List<String> names = new ArrayList<>();
+
+    @Override
+    protected int run(FreshetClient client) {
+      for (String name : names) {
+        print(
+            client.command(Request.of("POST", "/v1/keys/%s/resume", name).safeToRepeat()),
+            _ -> say(name + " works again."));
+      }
+      return 0;
     }
   }
 }

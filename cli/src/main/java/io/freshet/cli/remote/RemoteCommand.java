@@ -1,5 +1,7 @@
 package io.freshet.cli.remote;
 
+import java.util.Optional;
+import java.io.Console;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.ClusterCommand;
@@ -106,6 +108,17 @@ public abstract class RemoteCommand implements Subcommand {
   /** Prints one line, which may hold users' text. */
   protected final void say(String line) {
     out().println(TextTable.printable(line));
+  }
+
+  /** Asks at the terminal. Without one, the answer is no. */
+  protected final boolean isAnsweredYes() {
+    out().flush();
+    err().flush();
+    return Optional.ofNullable(System.console())
+        .filter(Console::isTerminal)
+        .map(console -> console.readLine("Type yes to go ahead: "))
+        .filter("yes"::equals)
+        .isPresent();
   }
 
   final List<String> urls() {

@@ -46,6 +46,11 @@ public final class ControlGroups {
     env.rpc().watchRecoveries(onChange);
   }
 
+  /** The name of the Raft group that a recovery founds. */
+  public static String nameOf(long recovery) {
+    return recovery == 0 ? FIRST : LATER + recovery;
+  }
+
   /** The group that a new cluster founds. */
   HostedGroup<ControlMachine, Reply> first() {
     return group(0);
@@ -59,7 +64,7 @@ public final class ControlGroups {
                 env,
                 consensus,
                 local,
-                recovery == 0 ? FIRST : LATER + recovery,
+                nameOf(recovery),
                 store -> new ControlMachine(env.loop(), local.worker(), store, recovery),
                 onChange));
   }

@@ -1,5 +1,6 @@
 package io.freshet.control.node;
 
+import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.NodeSettings;
@@ -39,7 +40,7 @@ public final class Heartbeats {
   private final Deputy deputy;
   private final Member self;
   private final ByteString firstConfiguration;
-  private final long incarnation;
+  private final LongSupplier incarnation;
   private final Consensus consensus;
   private final DiskWatch disk;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
@@ -62,7 +63,7 @@ public final class Heartbeats {
       Deputy deputy,
       NodeSettings settings,
       @Nullable Configuration first,
-      long incarnation,
+      LongSupplier incarnation,
       Consensus consensus) {
     this.consensus = consensus;
     this.diskWorkedAtNanos = env.loop().nanoTime();
@@ -210,7 +211,7 @@ public final class Heartbeats {
                 .addAllStagingReady(stagingReady)
                 .addAllProblems(consensus.problems())
                 .setLeaving(local.hasLeft())
-                .setIncarnation(incarnation)
+                .setIncarnation(incarnation.getAsLong())
                 .setNumber(++beats)
                 .setFirstConfiguration(
                     layout.configuration().isEmpty() ? firstConfiguration : ByteString.EMPTY));

@@ -47,6 +47,10 @@ public final class Inherited {
         key, StoredValue.newBuilder().setKey(key).setValue(value).setRevision(revision).build());
   }
 
+  public void delete(String key) {
+    values.remove(key);
+  }
+
   public void deleteAll(String prefix) {
     values.keySet().removeIf(key -> key.startsWith(prefix));
   }

@@ -58,7 +58,7 @@ public record Prospect(
         survey.nodesThat(report -> !report.hasStore() && !report.getStoreWaits()).stream()
             .filter(Layout.holders(survey.newest().controllers())::contains)
             .toList(),
-        List.copyOf(Sets.difference(survey.asked(), survey.reports().keySet())));
+        List.copyOf(survey.silent()));
   }
 
   /** One voter alone would be leading, so it counts as a majority only by that. */

@@ -1,5 +1,6 @@
 package io.freshet.control.recovery;
 
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -83,7 +84,7 @@ public final class Recovery {
   }
 
   private CompletableFuture<Survey> survey(Duration timeout) {
-    return Survey.take(env.rpc(), local.latest(), SurveyCall.getDefaultInstance(), timeout);
+    return Survey.take(env.rpc(), local.latest(), Set.of(), SurveyCall.getDefaultInstance(), timeout);
   }
 
   private String notJoined() {

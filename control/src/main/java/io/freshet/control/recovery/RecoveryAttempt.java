@@ -45,7 +45,7 @@ final class RecoveryAttempt {
   private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
   private static final Duration TIME_FOR_A_PIECE = Duration.ofSeconds(10);
   private static final Duration TIME_TO_LEAD = Duration.ofSeconds(10);
-  private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(20);
+  private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final Environment env;
@@ -78,7 +78,7 @@ final class RecoveryAttempt {
   CompletableFuture<Layout> run(Survey first) {
     LOG.warn("Beginning recovery {} of the control group", number);
     return takeTurn(first)
-        .thenCompose(_ -> shutOut(first.newest(), MOST_SURVEYS))
+        .thenCompose(_ -> shutOut(first.newest(), first.silent(), MOST_SURVEYS))
         .thenCompose(survey -> inherit(survey).thenCompose(_ -> found(firstLayout(survey))))
         .thenCompose(_ ->
             await(
@@ -116,8 +116,8 @@ final class RecoveryAttempt {
    * Gives a survey that began after a majority of every shard had promised. Nothing of an earlier
    * group can enter a shard or a cut after that, so the survey has missed nothing.
    */
-  private CompletableFuture<Survey> shutOut(Layout known, int surveysLeft) {
-    return Survey.take(env.rpc(), known, call, Recovery.TIME_TO_SURVEY)
+  private CompletableFuture<Survey> shutOut(Layout known, Set<String> skipped, int surveysLeft) {
+    return Survey.take(env.rpc(), known, skipped, call, Recovery.TIME_TO_SURVEY)
         .thenCompose(survey -> {
           requireLatest(Math.max(survey.recovery(), survey.newest().recovery() + 1));
           List<Integer> lacking = survey.shardsLackingMajority(promised);
@@ -127,9 +127,11 @@ final class RecoveryAttempt {
           if (surveysLeft == 1) {
             throw new UnavailableException(Prospect.withoutMajority(lacking));
           }
-          boolean hasNews = promised.addAll(survey.nodesThat(NodeReport::getHasPromised));
-          return Futures.delay(env.loop(), hasNews ? Duration.ZERO : BETWEEN_SURVEYS)
-              .thenCompose(_ -> shutOut(survey.newest(), surveysLeft - 1));
+          return promised.addAll(survey.nodesThat(NodeReport::getHasPromised))
+              ? shutOut(survey.newest(), survey.silent(), surveysLeft - 1)
+              // A silent node may have come back, and may lead a shard by now.
+              : Futures.delay(env.loop(), BETWEEN_SURVEYS)
+                  .thenCompose(_ -> shutOut(survey.newest(), Set.of(), surveysLeft - 1));
         });
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.control.recovery;
 
+import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -36,9 +37,14 @@ import java.util.stream.IntStream;
 record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeReport> reports) {
   private static final Duration TIME_TO_FETCH = Duration.ofSeconds(10);
 
-  /** Asks every node that this layout names, and every node that a newer one names. */
-  static CompletableFuture<Survey> take(Rpc rpc, Layout known, SurveyCall call, Duration timeout) {
-    return new Survey(known, new TreeSet<>(), new TreeMap<>()).complete(rpc, call, timeout);
+  /**
+   * Asks every node that this layout names, and every node that a newer one names.
+   *
+   * @param skipped these count as silent without being waited for
+   */
+  static CompletableFuture<Survey> take(
+      Rpc rpc, Layout known, Set<String> skipped, SurveyCall call, Duration timeout) {
+    return new Survey(known, new TreeSet<>(skipped), new TreeMap<>()).complete(rpc, call, timeout);
   }
 
   private CompletableFuture<Survey> complete(Rpc rpc, SurveyCall call, Duration timeout) {
@@ -76,6 +82,10 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
 
   SortedSet<String> nodesThat(Predicate<NodeReport> test) {
     return new TreeSet<>(Maps.filterValues(reports, test::test).keySet());
+  }
+
+  Set<String> silent() {
+    return Sets.difference(asked, reports.keySet());
   }
 
   /** The latest recovery that any node knows to have begun. */

@@ -1,5 +1,7 @@
 package io.freshet.server.erasure;
 
+import java.util.concurrent.TimeUnit;
+import io.freshet.control.recovery.Inherited;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -146,6 +148,17 @@ public final class Erasure {
 
   private boolean isLeader() {
     return env.self().equals(control.admin().status().leader());
+  }
+
+  /**
+   * The last orders may be lost with the control group, and nodes remember their rounds as done. So
+   * a round above all of those covers every shard up to its head, and a pass follows.
+   */
+  public static void recover(Inherited metadata, Fence heads, long millis) {
+    Order last = Order.STORED.read(metadata).orElse(Order.first(millis));
+    long round = Math.max(last.round() + 1, TimeUnit.MILLISECONDS.toSeconds(millis));
+    Order.STORED.write(
+        metadata, new Order(round, heads.sequences(), last.pass(), last.passesAsked() + 1));
   }
 
   /** Has every deleted item and parent erased now. */

@@ -1,5 +1,6 @@
 package io.freshet.server.erasure;
 
+import io.freshet.control.recovery.Inherited;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
 import io.freshet.model.json.Json;
@@ -14,14 +15,25 @@ record StoredRecord<T extends Record>(String key, Class<T> type) {
     return metadata.get(key).thenApply(found -> found.map(this::decode));
   }
 
+  Optional<T> read(Inherited metadata) {
+    return metadata.get(key).map(this::decode);
+  }
+
+  void write(Inherited metadata, T value) {
+    metadata.put(key, encode(value));
+  }
+
+  private ByteString encode(T value) {
+    return ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(value));
+  }
+
   /** Changes the stored one, or else the first, and gives the result. It blocks. */
   T update(Metadata metadata, T first, UnaryOperator<T> change) throws InterruptedException {
     while (true) {
       Optional<Metadata.Entry> found = Task.await(metadata.get(key));
       T next = change.apply(found.map(this::decode).orElse(first));
       long revision = found.map(Metadata.Entry::revision).orElse(0L);
-      ByteString value = ByteString.copyFrom(Json.MAPPER.writeValueAsBytes(next));
-      if (Task.await(metadata.compareAndSet(key, revision, value))) {
+      if (Task.await(metadata.compareAndSet(key, revision, encode(next)))) {
         return next;
       }
     }

@@ -1,5 +1,6 @@
 package io.freshet.server.routes;
 
+import io.freshet.server.recovery.RecoveryRoutes;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.admin.AuditRoutes;
@@ -35,7 +36,7 @@ public final class Api {
   private Api() {}
 
   /**
-   * Every node reports on itself and its cluster. Only a gateway serves the rest.
+   * Every node reports on itself and its cluster, and can recover it. Only a gateway serves the rest.
    *
    * @param keys null on a node without credentials
    */
@@ -49,6 +50,7 @@ public final class Api {
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(backend, warmUp, meters).routes());
     routes.addAll(new StatusRoutes(backend, warmUp).routes());
+    routes.addAll(new RecoveryRoutes(backend, keys).routes());
     if (roles.contains(Role.GATEWAY)) {
       List<Route> gateway = new ArrayList<>();
       ReadTurns reads = new ReadTurns(backend.environment().loop());

@@ -1,5 +1,6 @@
 package io.freshet.server.routes;
 
+import io.freshet.control.recovery.Recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.assembly.Rebuilds;
@@ -49,7 +50,8 @@ public record Backend(
     QueryCoordinator queries,
     Sources sources,
     WatermarkExchange watermarks,
-    Erasure erasure) {
+    Erasure erasure,
+    Recovery recovery) {
 
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";

@@ -40,6 +40,8 @@ enum LateCopies {
           entry("PUT /v1/copies", LOSE_THEIR_TURN),
           entry("PUT /v1/shards", LOSE_THEIR_TURN),
           entry("POST /v1/node/vouch", ARE_DROPPED_AFTER_A_PAUSE),
+          entry("POST /v1/recovery", ARE_DROPPED_AFTER_A_PAUSE),
+          entry("POST /v1/keys/{name}/resume", LOSE_THEIR_TURN),
           entry("POST /v1/upgrade/finish", LOSE_THEIR_TURN),
           entry("POST /v1/sources/{source}/resume", LOSE_THEIR_TURN),
           entry("POST /v1/sources/{source}/accept-gap", LOSE_THEIR_TURN),

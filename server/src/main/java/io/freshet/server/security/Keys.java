@@ -1,5 +1,7 @@
 package io.freshet.server.security;
 
+import io.freshet.control.recovery.Inherited;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -79,7 +81,30 @@ public final class Keys {
 
   private static final String LAST_ADMIN = "this is the last admin key; create another one first";
 
-  private record Stored(Grant grant, String digest, boolean revoked) {}
+  /**
+   * @param suspended null unless a recovery has put it out of force, until an operator resumes it
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  private record Stored(Grant grant, String digest, boolean revoked, @Nullable Boolean suspended) {
+    Stored(Grant grant, String digest, boolean revoked) {
+      this(grant, digest, revoked, null);
+    }
+
+    boolean rests() {
+      return suspended != null;
+    }
+
+    boolean worksAsAdmin() {
+      return grant.isAdmin() && !revoked && !rests();
+    }
+
+    Stored withSuspended(boolean is) {
+      return new Stored(grant, digest, revoked, is ? true : null);
+    }
+  }
+
+  /** A key that has not been revoked. */
+  public record Listed(Grant grant, boolean isSuspended) {}
 
   private record Copy(Map<String, Grant> byDigest, long readAt, boolean reachable) {}
 
@@ -243,8 +268,59 @@ public final class Keys {
         });
   }
 
-  public CompletableFuture<List<Grant>> list() {
-    return readAll().thenApply(keys -> keys.stream().map(Stored::grant).toList());
+  public CompletableFuture<List<Listed>> list() {
+    return readAll()
+        .thenApply(keys -> keys.stream().map(key -> new Listed(key.grant(), key.rests())).toList());
+  }
+
+  /**
+   * A recovery may have missed a revocation, so it suspends every key but the operator's own. The
+   * keys are those that the surviving store has, and those that this node last read.
+   */
+  public void suspendAllBut(Grant operator, Inherited inherited) {
+    Map<String, Grant> lastRead = copy.byDigest();
+    List<Stored> stored = inherited.list(PREFIX).stream().map(Keys::decode).toList();
+    Set<String> marked =
+        stored.stream().filter(Stored::revoked).map(Stored::digest).collect(Collectors.toSet());
+    // By name. The later ones count, and the operator's key comes last.
+    Map<String, Stored> keys = new HashMap<>(Map.of(FIRST_ADMIN, firstAdmin.withSuspended(true)));
+    for (Stored key : stored) {
+      if (!key.revoked() && !revocations.knowsRevoked(key.digest())) {
+        keys.put(key.grant().name(), key.withSuspended(true));
+      } else if (!key.revoked()) {
+        inherited.delete(placeOf(key));
+      }
+    }
+    lastRead.forEach((digest, grant) ->
+        keys.put(grant.name(), new Stored(grant, digest, false).withSuspended(!grant.equals(operator))));
+    for (Stored key : keys.values()) {
+      if (marked.contains(key.digest()) || key.equals(firstAdmin)) {
+        inherited.delete(placeOf(key));
+      } else {
+        inherited.put(placeOf(key), encode(key));
+      }
+    }
+    inherited.delete(LAST_REVOKED_ADMIN);
+  }
+
+  /** Puts a suspended key back in force. Says whether there is a key of that name. */
+  public CompletableFuture<Boolean> resume(String name) {
+    return metadata
+        .get(PREFIX + name)
+        .thenCompose(found -> {
+          Stored key = found.map(Keys::decode).orElse(null);
+          if (key == null || !key.rests()) {
+            return readAll()
+                .thenApply(keys -> keys.stream().anyMatch(one -> one.grant().name().equals(name)));
+          }
+          // The first admin key is in force by having no entry.
+          return name.equals(FIRST_ADMIN)
+              ? metadata.delete(PREFIX + name).thenCompose(_ -> resume(name))
+              : metadata
+                  .compareAndSet(
+                      PREFIX + name, found.orElseThrow().revision(), encode(key.withSuspended(false)))
+                  .thenCompose(_ -> resume(name));
+        });
   }
 
   /** Revokes a key, and names the nodes that did not confirm it. Empty if there is no such key. */
@@ -269,7 +345,7 @@ public final class Keys {
         keys.stream().filter(one -> one.digest().equals(decided)).findFirst().orElse(null);
     if (keys.stream()
         .noneMatch(
-            other -> other.grant().isAdmin() && !other.equals(key) && !other.equals(unfinished))) {
+            other -> other.worksAsAdmin() && !other.equals(key) && !other.equals(unfinished))) {
       throw new InvalidInputException(LAST_ADMIN);
     }
     if (unfinished != null) {
@@ -293,11 +369,9 @@ public final class Keys {
             ? metadata.put(placeOf(mark), encode(mark))
             : CompletableFuture.allOf();
     CompletableFuture<Void> revoked =
-        name.equals(FIRST_ADMIN)
-            ? remembered
-            : remembered
-                .thenCompose(_ -> barFromRestore(key))
-                .thenCompose(_ -> metadata.delete(PREFIX + name));
+        remembered
+            .thenCompose(_ -> name.equals(FIRST_ADMIN) ? remembered : barFromRestore(key))
+            .thenCompose(_ -> metadata.delete(PREFIX + name));
     return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
   }
 
@@ -345,7 +419,7 @@ public final class Keys {
             .compareAndSet(
                 entry.key(),
                 entry.revision(),
-                encode(new Stored(grant.withMeaning(meaning), key.digest(), key.revoked())))
+                encode(new Stored(grant.withMeaning(meaning), key.digest(), key.revoked(), key.suspended())))
             .thenApply(_ -> true);
   }
 
@@ -355,6 +429,8 @@ public final class Keys {
         .list(PREFIX, "", 2 * MAX_KEYS)
         .thenApply(entries ->
             entries.stream()
+                // A restore must not suspend the key that it runs with.
+                .filter(entry -> !entry.key().equals(PREFIX + FIRST_ADMIN))
                 .collect(
                     Collectors.toMap(
                         entry -> entry.key().substring(PREFIX.length()),
@@ -384,7 +460,7 @@ public final class Keys {
               && mayBeFirstAdmin.test(key.digest())
               && entries.stream()
                   .map(Keys::decode)
-                  .noneMatch(other -> !other.revoked() && other.grant().isAdmin())) {
+                  .noneMatch(Stored::worksAsAdmin)) {
             throw new InvalidInputException(LAST_ADMIN);
           }
           String mark = RESTORED + key.digest();
@@ -436,9 +512,7 @@ public final class Keys {
       refresh =
           readAll()
               .thenApply(keys ->
-                  keys.stream()
-                      .collect(
-                          Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
+                  keys.stream().filter(key -> !key.rests()).collect(Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
               .handle((byDigest, _) -> adopt(byDigest, startedAt));
     }
     return refresh;
@@ -461,7 +535,7 @@ public final class Keys {
     return copy;
   }
 
-  /** The keys in force, by name. */
+  /** The keys that are in force or suspended, by name. */
   private CompletableFuture<List<Stored>> readAll() {
     return metadata
         .list(PREFIX, "", 2 * MAX_KEYS)
@@ -470,7 +544,9 @@ public final class Keys {
           if (keys.stream().noneMatch(key -> key.digest().equals(firstAdmin.digest()))) {
             keys.addFirst(firstAdmin);
           }
-          keys.removeIf(Stored::revoked);
+          // Credentials that have been replaced may have left their first key suspended.
+          keys.removeIf(key ->
+              key.revoked() || (key.grant().name().equals(FIRST_ADMIN) && !isFirstAdmin(key.digest())));
           return keys;
         });
   }

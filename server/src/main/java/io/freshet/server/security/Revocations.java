@@ -89,6 +89,10 @@ final class Revocations {
     }
   }
 
+  synchronized boolean knowsRevoked(String digest) {
+    return revoked.contains(digest);
+  }
+
   /** Tells every node, and names those that did not confirm. */
   CompletableFuture<List<NodeId>> announce(String digest) {
     learn(List.of(digest));

@@ -945,6 +945,16 @@ paths:
                   refused_everywhere_by: {type: string, format: date-time, description: When even a node that is cut off will have stopped reading and writing with the key.}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/keys/{name}/resume:
+    post:
+      operationId: resumeKey
+      summary: Puts a key back in force that a recovery has suspended.
+      x-roles: [admin]
+      parameters: [{$ref: "#/components/parameters/name"}]
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -1020,6 +1030,44 @@ paths:
       x-roles: [admin]
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/recovery:
+    get:
+      operationId: planRecovery
+      summary: Whether the control group needs a recovery, what stands in its way, and what it may lose.
+      x-roles: [admin]
+      responses:
+        "200":
+          description: What the nodes that answer show. Nothing has changed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [needed, obstacles, risks]
+                properties:
+                  needed: {type: boolean, description: Whether the control group has lost its majority.}
+                  obstacles: {type: array, items: {type: string}, description: Why a recovery would be refused.}
+                  risks: {type: array, items: {type: string}, description: What it may lose.}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recover
+      summary: Founds the control group anew from what the nodes hold. It is 409 if it is refused, and safe to repeat.
+      x-roles: [admin]
+      parameters:
+        - {name: "yes", in: query, required: true, schema: {type: boolean}, description: Accepts the risks.}
+      responses:
+        "200":
+          description: The new group works.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [recovery, members, next_steps]
+                properties:
+                  recovery: {type: integer, description: The number of this recovery.}
+                  members: {type: array, items: {type: string}}
+                  next_steps: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
 
   /metrics:
@@ -1413,6 +1461,7 @@ components:
         groups: {$ref: "#/components/schemas/Names"}
         filter: {type: object, description: "As in a search. The key reads only the items that pass it."}
         fields: {$ref: "#/components/schemas/Names"}
+        suspended: {type: boolean, readOnly: true, description: Present while a recovery keeps the key out of force.}
     Source:
       type: object
       required: [name, kind, state]

@@ -38,6 +38,7 @@ class OpenApiTest {
             null,
             null,
             null,
+            null,
             null);
     List<String> served =
         Api.routes(

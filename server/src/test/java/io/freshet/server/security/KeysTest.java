@@ -131,7 +131,7 @@ class KeysTest {
     world.await(renewed.revoke("site"));
     world.runFor(Keys.MAX_AGE);
     assertThat(world.await(renewed.check(secret))).isEmpty();
-    assertThat(renewed.list().join()).containsExactly(OPERATOR);
+    assertThat(renewed.list().join()).map(Keys.Listed::grant).containsExactly(OPERATOR);
   }
 
   @Test

@@ -49,7 +49,8 @@ final class Slots {
   static final long HIGHEST_RIVAL = Long.MAX_VALUE - (1L << 32);
 
   private static final long LAST_EPOCH = Long.MAX_VALUE - (1L << 30);
-  private static final String EPOCHS = "sources/postgres/";
+  static final String EPOCHS = "sources/postgres/";
+  static final String LAST_NUMBER = "sources/last-epoch";
   private static final int MAX_SOURCES = 1000;
 
   private static final String WHOLE_SLOTS =
@@ -85,7 +86,7 @@ final class Slots {
     gaps = context.gaps();
     firstReads = new FirstReads(context);
     isSince06 = context::isSince06;
-    lastEpoch = new Stored<>(metadata, "sources/last-epoch", Long.class);
+    lastEpoch = new Stored<>(metadata, LAST_NUMBER, Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix =
         "%s_%08x_"

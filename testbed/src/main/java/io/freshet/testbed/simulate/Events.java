@@ -77,7 +77,7 @@ final class Events {
       long position = (long) entry.getTerm() << Integer.SIZE | entry.getIndex();
       if (entry.hasChange()) {
         tell(Kind.MEMBERSHIP_ENTRY, group, from, position);
-      } else if (!group.equals(Health.CONTROL_GROUP) && seals(entry.getData())) {
+      } else if (!group.startsWith(Health.CONTROL_GROUP) && seals(entry.getData())) {
         tell(Kind.SEAL, group, from, position);
       }
     }

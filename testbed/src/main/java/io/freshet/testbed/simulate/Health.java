@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.control.node.ControlGroups;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.consensus.Members;
@@ -33,7 +34,12 @@ final class Health {
 
   /** The machine that leads the control group, if one thinks so. */
   Optional<SimulatedNode> controlLeader() {
-    return leaderOf(CONTROL_GROUP, cluster.machines());
+    return leaderOf(controlGroup(), cluster.machines());
+  }
+
+  private String controlGroup() {
+    ClusterMap map = cluster.map();
+    return ControlGroups.nameOf(map == null ? 0 : map.recovery());
   }
 
   Optional<SimulatedNode> shardLeader(int shard) {
@@ -75,7 +81,7 @@ final class Health {
     if (status.moving() > 0) {
       return Optional.of(status.moving() + " replicas are on the move: " + map.shards());
     }
-    return groupProblem(CONTROL_GROUP, status.controllers())
+    return groupProblem(controlGroup(), status.controllers())
         .or(() ->
             map.shards().stream()
                 .flatMap(placement -> shardProblem(map, placement).stream())

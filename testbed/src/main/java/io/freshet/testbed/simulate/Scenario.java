@@ -50,7 +50,9 @@ public enum Scenario {
   /** A linked and a derived group are removed and brought back, beside splits and random faults. */
   REMOVAL(1),
   /** The same with a link of two hops, and a group that is derived from two others. */
-  CHAINS(1);
+  CHAINS(1),
+  /** Most of the control group is lost and recovered, and its old members return. */
+  RECOVERY(7);
 
   private final int minimumNodes;
 
@@ -77,6 +79,7 @@ public enum Scenario {
               random.nextBoolean() ? Shape.Roles.SPLIT : Shape.Roles.SHARED,
               random.nextBoolean() ? 3 : 1);
       case LONE_ROLES -> Shape.withRoles(nodes, Shape.Roles.LONE, 1);
+      case RECOVERY -> Shape.toRecover(nodes, random);
       case FLOOD -> Shape.plain(nodes, 1, Shape.AMPLE_HEAP);
       case FLEET -> Shape.plain(nodes, nodes, 4 * Shape.TINY_HEAP);
     };
@@ -102,6 +105,7 @@ public enum Scenario {
       case SEARCHES -> new SearchScript(simulation).play();
       case OVERLOAD -> new OverloadScript(simulation).play();
       case UNEVEN -> new UnevenScript(simulation).play();
+      case RECOVERY -> new RecoveryScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
   }

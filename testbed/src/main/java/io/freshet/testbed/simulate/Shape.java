@@ -21,7 +21,11 @@ record Shape(
     /** Staging and search live on different nodes. */
     SPLIT,
     /** One node only assembles, one only searches, and the rest hold staging. */
-    LONE
+    LONE,
+    /** Only the first three nodes have the control role, and they hold no data. */
+    CONTROL_APART,
+    /** The first four have it, and search too. Only the others hold staging. */
+    CONTROL_WITH_SEARCH
   }
 
   private static final int MAX_DRAWN_SHARDS = 40;
@@ -51,6 +55,20 @@ record Shape(
     return new Shape(nodes, 3, 3, searchCopies, roles, AMPLE_HEAP, Duration.ofSeconds(20));
   }
 
+  /** A cluster that can lose most of its control group, and often no shard with it. */
+  static Shape toRecover(int nodes, RandomGenerator random) {
+    List<Roles> kinds = List.of(Roles.CONTROL_APART, Roles.CONTROL_WITH_SEARCH, Roles.SHARED);
+    Roles roles = kinds.get(random.nextInt(kinds.size()));
+    return new Shape(
+        nodes,
+        Math.clamp(nodes / 4, random.nextInt(1, 4), MAX_DRAWN_SHARDS),
+        3,
+        3,
+        roles,
+        random.nextBoolean() ? AMPLE_HEAP : 4 * TINY_HEAP,
+        Duration.ofSeconds(random.nextBoolean() ? 2 : 20));
+  }
+
   /** The cluster chooses its search copies, and its shards too if their number is 0. */
   static Shape growing(int nodes, int shards) {
     return new Shape(nodes, shards, 3, 0, Roles.SHARED, 16 * TINY_HEAP, Duration.ofSeconds(20));
@@ -65,6 +83,14 @@ record Shape(
       return EnumSet.allOf(Role.class);
     }
     Set<Role> own = EnumSet.of(Role.CONTROL, Role.GATEWAY);
+    if (roles == Roles.CONTROL_APART) {
+      return node < 3 ? own : EnumSet.complementOf(EnumSet.of(Role.CONTROL));
+    }
+    if (roles == Roles.CONTROL_WITH_SEARCH) {
+      return node < 4
+          ? EnumSet.of(Role.CONTROL, Role.GATEWAY, Role.SEARCH)
+          : EnumSet.of(Role.STAGING, Role.ASSEMBLER, Role.GATEWAY);
+    }
     if (roles == Roles.LONE) {
       own.add(node == 0 ? Role.ASSEMBLER : node == 1 ? Role.SEARCH : Role.STAGING);
     } else {

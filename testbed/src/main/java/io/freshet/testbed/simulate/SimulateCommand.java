@@ -49,14 +49,14 @@ public final class SimulateCommand implements Subcommand {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, uneven, fleet, rebuild, quiet-switch, removal, chains, split, grow or regroup.")
+          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, uneven, fleet, rebuild, quiet-switch, removal, chains, split, grow, regroup or recovery.")
   private String scenario = "random";
 
   @Option(
       names = "--without",
       paramLabel = "DEFENCE",
       description =
-          "Takes a safeguard away, to see a check fail: fsync-before-ack, disk-check, fetch-fence, exact-cut, permanent-tombstones, bulk-precedence or bulk-pacing.")
+          "Takes a safeguard away, to see a check fail: fsync-before-ack, disk-check, fetch-fence, exact-cut, permanent-tombstones, bulk-precedence, bulk-pacing or recovery-fence.")
   private List<String> without = new ArrayList<>();
 
   @Option(

@@ -1,5 +1,6 @@
 package io.freshet.server.backup.job;
 
+import io.freshet.control.recovery.Inherited;
 import com.google.protobuf.Empty;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** Takes jobs and tells of them, on any node. */
 public record JobBoard(Backend backend) {
   static final Rpc.Signal<Empty> WAKE = new Rpc.Signal<>("backup.wake", Empty.parser());
+
+  /** A job that seems to run may have ended or been cancelled, so a recovery drops them all. */
+  public static void recover(Inherited metadata) {
+    metadata.deleteAll(StoredJob.PREFIX);
+    metadata.deleteAll(Notebook.PREFIX);
+  }
 
   public @Nullable StoredJob get(String name) throws InterruptedException {
     return StoredJob.named(backend.metadata(), name).get();

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an attempt at a job leaves for the next, in the control group, until the job has ended. */
 public final class Notebook {
+  static final String PREFIX = "backup/notes/";
   private static final int PAGE = 100;
 
   private final Metadata metadata;
@@ -16,7 +17,7 @@ public final class Notebook {
 
   Notebook(Metadata metadata, String name, String id) {
     this.metadata = metadata;
-    ofName = "backup/notes/" + name + "/";
+    ofName = PREFIX + name + "/";
     ofJob = ofName + id + "/";
   }
 

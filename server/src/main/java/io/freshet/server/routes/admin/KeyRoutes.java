@@ -1,5 +1,6 @@
 package io.freshet.server.routes.admin;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.NodeId;
@@ -46,6 +47,11 @@ public final class KeyRoutes {
       @Nullable List<String> fields) {}
 
   /**
+   * @param suspended null unless it is
+   */
+  private record Listed(@JsonUnwrapped Key key, @Nullable Boolean suspended) {}
+
+  /**
    * @param unconfirmed the nodes that may not have heard of it
    * @param refusedEverywhereBy when even a node that is cut off will have stopped taking the key
    */
@@ -69,11 +75,12 @@ public final class KeyRoutes {
                     .list()
                     .thenApply(grants ->
                         Reply.value(
-                            Map.of("keys", grants.stream().map(KeyRoutes::describe).toList())))),
+                            Map.of("keys", grants.stream().map(KeyRoutes::listed).toList())))),
         Route.post(
             "/v1/keys",
             call -> call.body().thenCompose(body -> create(toGrant(Bodies.read(body, Key.class))))),
-        Route.delete("/v1/keys/{name}", call -> revoke(call.path("name"))));
+        Route.delete("/v1/keys/{name}", call -> revoke(call.path("name"))),
+        Route.post("/v1/keys/{name}/resume", call -> resume(call.path("name"))));
   }
 
   private CompletableFuture<Reply> create(Grant grant) {
@@ -101,7 +108,7 @@ public final class KeyRoutes {
         .revoke(name)
         .thenApply(unconfirmed -> {
           if (unconfirmed.isEmpty()) {
-            throw new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
+            throw unknown(name);
           }
           return Reply.value(
               new Revoked(
@@ -109,6 +116,25 @@ public final class KeyRoutes {
                   unconfirmed.get().stream().map(NodeId::address).toList(),
                   Instant.now().plus(Keys.LEASE).plusSeconds(1).truncatedTo(ChronoUnit.SECONDS)));
         });
+  }
+
+  private CompletableFuture<Reply> resume(String name) {
+    return keys()
+        .resume(name)
+        .thenApply(exists -> {
+          if (!exists) {
+            throw unknown(name);
+          }
+          return Reply.value(Map.of("resumed", name));
+        });
+  }
+
+  private static Refusal unknown(String name) {
+    return new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
+  }
+
+  private static Listed listed(Keys.Listed key) {
+    return new Listed(describe(key.grant()), key.isSuspended() ? true : null);
   }
 
   private Grant toGrant(Key key) {

@@ -1,5 +1,8 @@
 package io.freshet.server.routes.status;
 
+import java.util.stream.Stream;
+import io.freshet.control.recovery.Prospect;
+import io.freshet.control.recovery.Recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
@@ -29,12 +32,33 @@ public final class RollCall {
     rpc.serve(METHOD, (_, empty) -> completedFuture(empty));
   }
 
-  static CompletableFuture<List<String>> problems(Rpc rpc, ClusterMap map, ControlStatus control) {
+  static CompletableFuture<List<String>> problems(
+      Rpc rpc, Recovery recovery, ClusterMap map, ControlStatus control) {
     if (control.leader() != null) {
       return completedFuture(List.of());
     }
     return Futures.all(control.controllers().stream().map(id -> answers(rpc, id)).toList())
-        .thenApply(present -> describe(map, control.controllers(), present));
+        .thenApply(present -> describe(map, control.controllers(), present))
+        .thenCombine(
+            recovery.glance().thenApply(RollCall::remedy).exceptionally(_ -> List.of()),
+            (absent, remedy) -> Stream.concat(absent.stream(), remedy.stream()).toList());
+  }
+
+  private static List<String> remedy(Prospect prospect) {
+    if (!prospect.isRemedy()) {
+      return List.of();
+    }
+    if (prospect.isUnfinished()) {
+      return List.of("a recovery of the control group did not finish: run `freshet recover` again");
+    }
+    String emptied =
+        prospect.emptied().isEmpty()
+            ? ""
+            : " The stores of its members on " + Prospect.named(prospect.emptied()) + " are gone.";
+    return List.of(
+        "the control group has lost its majority, and every shard still has its own."
+            + emptied
+            + " If the lost members cannot come back with their disks, run `freshet recover`");
   }
 
   private static CompletableFuture<Boolean> answers(Rpc rpc, NodeId node) {

@@ -46,7 +46,7 @@ public final class StatusRoutes {
     }
     List<String> closed = backend.isClosed() ? List.of(Backend.CLOSED) : List.of();
     var causes =
-        RollCall.problems(backend.environment().rpc(), map, control)
+        RollCall.problems(backend.environment().rpc(), backend.recovery(), map, control)
             .thenCombine(
                 own, (absent, here) -> Stream.concat(here.stream(), absent.stream()).toList());
     var shards = backend.shardStatuses(map);
