@@ -49,6 +49,8 @@ public enum Doubt {
   OVERDUE("comparison-overdue", false),
   /** A takedown or a delete stands, though a comparison has found that its table lacks it. */
   CONTRADICTED("contradicted", false),
+  /** The control group was founded anew, and may have forgotten a doubt of any other kind. */
+  RECOVERED("recovered", false),
   /** Debezium has started over, and so may have skipped changes. */
   STARTED_OVER("unended-snapshot", false);
 
@@ -86,7 +88,7 @@ public enum Doubt {
       // A reload under the same settings would lose the same.
       case LOSSY_SETTINGS ->
           new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
-      case LOST_BY_SETTINGS ->
+      case LOST_BY_SETTINGS, RECOVERED ->
           new Rule(Closes.THOSE_THAT_DECIDE, Proof.RELOAD, Proof.OPERATORS_WORD);
       case UNFILLED, UNKNOWN_IDS, LATER_ITEMS -> new Rule(Closes.NONE, Proof.RELOAD);
       // One that may stand for a missing delete has a gap of another kind beside it.

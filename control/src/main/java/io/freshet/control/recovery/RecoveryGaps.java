@@ -13,7 +13,8 @@ import java.util.List;
 final class RecoveryGaps {
   private static final String REASON =
       "the control group was recovered, and may have forgotten a loss of this source's changes."
-          + " A complete reload ends this gap, and a PostgreSQL source takes one by itself";
+          + " A complete reload ends this gap, and a PostgreSQL source takes one by itself."
+          + " If you know that nothing was lost, run `freshet sources resume %s.recovery`";
 
   private RecoveryGaps() {}
 
@@ -28,7 +29,7 @@ final class RecoveryGaps {
       for (GroupSpec group : index.groups()) {
         for (String source : index.sourcesOf(group)) {
           Gap gap =
-              Gap.of(Doubt.LOSS, source, group.id(), "recovery:" + layout.recovery(), REASON)
+              Gap.of(Doubt.RECOVERED, source, group.id(), Long.toString(layout.recovery()), REASON.formatted(source))
                   .datedAt(millis);
           if (!gaps.contains(gap)) {
             gaps.add(gap);

@@ -57,7 +57,7 @@ record Consequences(
     }
     if (hasSources()) {
       steps.add(
-          "See the gaps in `freshet status`. Reload each source that does not reload itself, or run `freshet sources accept-gap NAME`.");
+          "See the gaps in `freshet status`. Each says how to end it.");
     }
     steps.add("Check the configuration and any drains, and then take a backup.");
     return steps;

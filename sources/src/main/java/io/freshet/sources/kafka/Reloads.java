@@ -298,7 +298,7 @@ record Reloads(
 
   private List<Gap> losses() throws InterruptedException {
     return openGaps("").stream()
-        .filter(gap -> gap.kind() == Doubt.LOSS || gap.kind() == Doubt.UNFILLED)
+        .filter(gap -> Set.of(Doubt.LOSS, Doubt.UNFILLED, Doubt.RECOVERED).contains(gap.kind()))
         .toList();
   }
 

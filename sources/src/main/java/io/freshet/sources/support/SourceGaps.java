@@ -124,6 +124,24 @@ public final class SourceGaps {
     }
   }
 
+  /**
+   * Takes an operator's word that a recovery has lost nothing of a source, and says whether the name
+   * means that.
+   *
+   * @param name the source's, followed by {@code .recovery}. No source has it, so the word approves
+   *     nothing else
+   */
+  public boolean endRecoveryOf(String name) throws InterruptedException {
+    List<Gap> meant =
+        all().stream()
+            .filter(gap -> gap.kind() == Doubt.RECOVERED && name.equals(gap.source() + ".recovery"))
+            .toList();
+    for (Gap gap : meant) {
+      end(Proof.OPERATORS_WORD, gap.group(), meant);
+    }
+    return !meant.isEmpty();
+  }
+
   /** Ends gaps of its group likewise, and in the same step opens the lesser one that is left. */
   public void replace(Proof proof, Collection<Gap> seen, Gap left) throws InterruptedException {
     supersede(endedAmong(proof, left.group(), seen), List.of(left));

@@ -170,7 +170,7 @@ public final class FaultsCommand implements Subcommand {
 
   /** What a fault needs and was not given. */
   private @Nullable String need(Fault fault) {
-    if (wide && (separateRoles || fault.movesReplicas())) {
+    if (wide && (separateRoles || fault.movesReplicas() || fault == Fault.LOST_CONTROL_MAJORITY)) {
       return "another layout than --wide";
     }
     if (needsLoopDisk(fault) && !LoopDisk.canBeMade()) {
@@ -224,6 +224,9 @@ public final class FaultsCommand implements Subcommand {
     Path first = fault.changesRelease() && earlier != null ? earlier.toRealPath() : null;
     List<String> roles =
         wide ? Nodes.Layout.WIDE : separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
+    if (fault == Fault.LOST_CONTROL_MAJORITY && !separateRoles) {
+      roles = Nodes.Layout.CONTROL_APART;
+    }
     if (fault.movesReplicas()) {
       roles = Nodes.Layout.withSpare(roles);
     }

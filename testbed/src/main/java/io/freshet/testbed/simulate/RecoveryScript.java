@@ -101,7 +101,19 @@ final class RecoveryScript {
     simulation.await(this::insistOnLeader);
     simulation.heal();
     avoided.clear();
+    simulation.await(this::splitLeft);
+    simulation.await(new SplitScript(simulation)::leftovers);
     simulation.checkFreshness(Duration.ofSeconds(1));
+    // A write that must be fresh is served before the next loss.
+    simulation.traffic.stop();
+    simulation.awaitClients();
+    simulation.traffic.start();
+  }
+
+  private Optional<String> splitLeft() {
+    return map().shards().size() < simulation.operator.shardsWanted()
+        ? Optional.of("a split has not ended: " + map().placements())
+        : simulation.health.problem();
   }
 
   private List<SimulatedNode> controllers() {

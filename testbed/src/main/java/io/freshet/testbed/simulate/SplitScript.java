@@ -234,7 +234,7 @@ final class SplitScript {
     referee.tell(wanted + " shards serve");
   }
 
-  private Optional<String> leftovers() {
+  Optional<String> leftovers() {
     return map().shards().stream()
         .map(shard ->
             simulation.<Staging.ShardStatus>insist((done, failed) ->

@@ -32,7 +32,7 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
   /** How long a client waits for an answer. It is above the longest wait that a node makes. */
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
-  record Exit(int code, String output) {
+  public record Exit(int code, String output) {
     /** Whether it is the tidy failure of a command that could not reach the cluster. */
     boolean asksForRerun() {
       return code == 1 && output.contains("freshet: ") && !output.contains("which is a bug");

@@ -82,6 +82,14 @@ public final class Nodes implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
 
+    /** The control group can be lost without any shard. */
+    public static final List<String> CONTROL_APART =
+        Stream.of(
+                Collections.nCopies(3, "control,gateway"),
+                Collections.nCopies(3, "staging,assembler,search,gateway,source"))
+            .flatMap(List::stream)
+            .toList();
+
     /** Adds a node like the last one that has the staging role. */
     public static List<String> withSpare(List<String> roles) {
       String staging = roles.stream().filter(it -> it.contains("staging")).toList().getLast();
@@ -136,6 +144,13 @@ public final class Nodes implements AutoCloseable {
     return layout.tls()
         ? new Access(urls, dir.resolve("secrets/ca.pem"), dir.resolve("secrets/admin.key"))
         : new Access(urls, null, null);
+  }
+
+  /** The way in through one node, which need not be a gateway. */
+  Access accessTo(int node) {
+    Access all = access();
+    String url = (layout.tls() ? "https://" : "http://") + ports.http(node);
+    return new Access(List.of(url), all.authority(), all.keyFile());
   }
 
   List<Integer> all() {
