@@ -431,9 +431,17 @@ public record Configuration(
     return at(version + 1, indexing, Transition.NONE, epoch, step);
   }
 
-  /** The same, at a version that is so many higher. */
+  /** The same, at a version that is so many higher. A second index always has that version too. */
   public Configuration skipping(long versions) {
-    return at(version + versions, indexing, transition);
+    Configuration second = transition.second();
+    return at(
+        version + versions,
+        indexing,
+        new Transition(
+            second == null ? null : second.skipping(versions),
+            transition.previous(),
+            transition.abandoned(),
+            transition.unconfirmed()));
   }
 
   private void requireSettled() {
