@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import io.freshet.control.wire.LedShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -96,7 +97,9 @@ final class TestCluster {
       long now = heads.sequence(shard);
       return Futures.delay(env.loop(), Duration.ofMillis(5)).thenApply(_ -> now);
     });
-    nodes.put(name, new Node(node, control, control.hostShards((_, store) -> new Tally(store))));
+    ShardReplicas<Tally, Long> shards = control.hostShards((_, store) -> new Tally(store));
+    shards.describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
+    nodes.put(name, new Node(node, control, shards));
     control
         .view()
         .watch(map ->

@@ -36,7 +36,7 @@ record Consequences(
           "Every source gets a gap. If its groups can hide items, searches stay closed until it is reloaded or you accept the gap.");
     }
     if (operatorsKey != null) {
-      risks.add("Every API key but %s is suspended until you resume it.".formatted(operatorsKey));
+      risks.add("Every API key but %s is suspended until you resume it. One that was made just before the loss may be gone.".formatted(operatorsKey));
     }
     return risks;
   }

@@ -282,8 +282,13 @@ public final class Keys {
     List<Stored> stored = inherited.list(PREFIX).stream().map(Keys::decode).toList();
     Set<String> marked =
         stored.stream().filter(Stored::revoked).map(Stored::digest).collect(Collectors.toSet());
-    // By name. The later ones count, and the operator's key comes last.
+    // By name. The later ones count.
     Map<String, Stored> keys = new HashMap<>(Map.of(FIRST_ADMIN, firstAdmin.withSuspended(true)));
+    if (revocations.knowsRevoked(firstAdmin.digest())) {
+      Stored mark = firstAdminsMark();
+      inherited.put(placeOf(mark), encode(mark));
+      keys.clear();
+    }
     for (Stored key : stored) {
       if (!key.revoked() && !revocations.knowsRevoked(key.digest())) {
         keys.put(key.grant().name(), key.withSuspended(true));
@@ -363,7 +368,7 @@ public final class Keys {
     String name = key.grant().name();
     // The digest in each node's files outlasts a stored key, so its revocation has to be
     // remembered.
-    Stored mark = new Stored(firstAdmin.grant(), firstAdmin.digest(), true);
+    Stored mark = firstAdminsMark();
     CompletableFuture<Void> remembered =
         name.equals(FIRST_ADMIN) || key.digest().equals(mark.digest())
             ? metadata.put(placeOf(mark), encode(mark))
@@ -373,6 +378,10 @@ public final class Keys {
             .thenCompose(_ -> name.equals(FIRST_ADMIN) ? remembered : barFromRestore(key))
             .thenCompose(_ -> metadata.delete(PREFIX + name));
     return revoked.thenCompose(_ -> revocations.announce(key.digest())).thenApply(Optional::of);
+  }
+
+  private Stored firstAdminsMark() {
+    return new Stored(firstAdmin.grant(), firstAdmin.digest(), true);
   }
 
   /** Each set of credentials has a first key of the same name, and each may have been revoked. */

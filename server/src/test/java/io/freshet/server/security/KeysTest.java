@@ -1,5 +1,6 @@
 package io.freshet.server.security;
 
+import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -61,6 +62,68 @@ class KeysTest {
     assertThat(elsewhere.check(secret).join().orElseThrow().sight().types())
         .containsOnlyKeys("catalog.at");
     assertThat(Keys.recordMeanings(metadata, present).join()).isZero();
+  }
+
+  /** What a recovery does, from a surviving store that holds these values. */
+  private void recover(Keys through, Grant operator, Map<String, Metadata.Entry> survived) {
+    Inherited inherited = new Inherited(1);
+    survived.forEach((key, entry) -> inherited.put(key, entry.value()));
+    through.suspendAllBut(operator, inherited);
+    metadata.entries.clear();
+    inherited.list("").forEach(entry -> metadata.put(entry.key(), entry.value()).join());
+    world.runFor(Keys.MAX_AGE);
+  }
+
+  @Test
+  void aRecoverySuspendsEveryKeyButTheOperatorsUntilItIsResumed() {
+    String reader = here.create(READER).join();
+    String operator = here.create(OPERATOR).join();
+    world.await(here.check(operator));
+
+    recover(here, OPERATOR, Map.of());
+
+    assertThat(world.await(elsewhere.check(operator))).contains(OPERATOR);
+    assertThat(world.await(elsewhere.check(reader))).isEmpty();
+    assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
+    assertThat(here.list().join()).filteredOn(Keys.Listed::isSuspended).map(key -> key.grant().name()).containsExactly("admin", "site");
+    assertThat(Keys.export(metadata).join()).containsOnlyKeys("ops", "site");
+    assertThatThrownBy(() -> here.revoke("ops").join()).hasMessageContaining("last admin key");
+
+    assertThat(here.resume("site").join()).isTrue();
+    assertThat(here.resume("admin").join()).isTrue();
+    assertThat(here.resume("other").join()).isFalse();
+    world.runFor(Keys.MAX_AGE);
+    assertThat(world.await(elsewhere.check(reader))).contains(READER);
+    assertThat(world.await(elsewhere.check(ADMIN))).isPresent();
+  }
+
+  @Test
+  void aRevocationThatTheSurvivorLacksBringsNoKeyBack() {
+    String reader = here.create(READER).join();
+    String operator = here.create(OPERATOR).join();
+    Map<String, Metadata.Entry> survived = Map.copyOf(metadata.entries);
+    world.await(here.check(operator));
+    here.revoke("site").join();
+    here.revoke("admin").join();
+
+    recover(here, OPERATOR, survived);
+
+    assertThat(here.list().join()).map(Keys.Listed::grant).containsExactly(OPERATOR);
+    assertThat(here.resume("admin").join()).isFalse();
+    assertThat(world.await(elsewhere.check(reader))).isEmpty();
+    assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
+  }
+
+  @Test
+  void aSuspendedKeyCanBeRevokedForGood() {
+    String operator = here.create(OPERATOR).join();
+    world.await(here.check(operator));
+    recover(here, OPERATOR, Map.copyOf(metadata.entries));
+
+    here.revoke("admin").join();
+
+    assertThat(here.resume("admin").join()).isFalse();
+    assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
   }
 
   @Test

@@ -38,7 +38,8 @@ class SimulationTest {
     "REGROUP, 10, 2",
     "SEARCHES, 12, 2",
     "OVERLOAD, 48, 1",
-    "FLEET, 12, 1"
+    "FLEET, 12, 1",
+    "RECOVERY, 7, 6"
   })
   void everyPromiseHolds(Scenario scenario, int nodes, int seeds) {
     assertThat(

@@ -78,7 +78,7 @@ final class ControlFaults {
     blows.rest();
   }
 
-  /** A key whose revocation is lost is revoked again, since its client repeats that until it is. */
+  /** It resumes all that are listed, so a key whose revocation every node knew must not be. */
   private void resumeKeys() {
     Access access = nodes.access();
     if (access.authority() == null) {
