@@ -152,13 +152,15 @@ public final class Erasure {
 
   /**
    * The last orders may be lost with the control group, and nodes remember their rounds as done. So
-   * a round above all of those covers every shard up to its head, and a pass follows.
+   * a round above all of those covers every shard up to its head. Any round may have been waiting
+   * for a pass, so all wait for one.
    */
   public static void recover(Inherited metadata, Fence heads, long millis) {
     Order last = Order.STORED.read(metadata).orElse(Order.first(millis));
     long round = Math.max(last.round() + 1, TimeUnit.MILLISECONDS.toSeconds(millis));
     Order.STORED.write(
-        metadata, new Order(round, heads.sequences(), last.pass(), last.passesAsked() + 1));
+        metadata, new Order(round, heads.sequences(), last.pass(), last.passesAsked()));
+    PassWait.STORED.write(metadata, PassWait.NONE.holdingFrom(1).wantingPassAt(round));
   }
 
   /** Has every deleted item and parent erased now. */

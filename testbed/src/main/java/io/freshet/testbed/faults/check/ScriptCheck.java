@@ -26,6 +26,9 @@ final class ScriptCheck {
   private final Findings findings;
   private final boolean timed;
 
+  /** When the first recovery began. Each starts a pass of erasure. */
+  private long erasingFrom = Long.MAX_VALUE;
+
   ScriptCheck(boolean timed, Findings findings) {
     this.timed = timed;
     this.findings = findings;
@@ -35,6 +38,12 @@ final class ScriptCheck {
    * @param events in the order of their starts
    */
   void check(List<Event> events) {
+    erasingFrom =
+        Event.only(Event.Act.class, events).stream()
+            .filter(act -> act.what().equals(Event.Act.RECOVER))
+            .mapToLong(Event.Act::start)
+            .min()
+            .orElse(Long.MAX_VALUE);
     Event.only(Event.Step.class, events).forEach(this::check);
     for (Event.Glimpse glimpse : Event.only(Event.Glimpse.class, events)) {
       served.advanceTo(glimpse.start());
@@ -67,7 +76,9 @@ final class ScriptCheck {
     long most = latest(sent, writer, glimpse.end());
     long[] fitting =
         LongStream.rangeClosed(least, most)
-            .filter(it -> script.served(id, it).equals(shown))
+            .filter(it ->
+                script.served(id, it).equals(shown)
+                    || (glimpse.end() > erasingFrom && script.servedAfterErasure(id, it).equals(shown)))
             .toArray();
     OptionalLong first = LongStream.of(fitting).findFirst();
     String evidence =

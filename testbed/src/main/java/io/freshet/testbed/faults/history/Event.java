@@ -97,6 +97,7 @@ public sealed interface Event {
   /** What the fault driver did, and to which nodes. */
   record Act(long start, long end, String what, List<Integer> nodes) implements Event {
     public static final String UPGRADE = "upgrade";
+    public static final String RECOVER = "recover through";
     public static final String MOST_CLOCKS_AHEAD = "put ahead the clocks of";
   }
 

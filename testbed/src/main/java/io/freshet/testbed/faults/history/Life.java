@@ -112,6 +112,15 @@ public final class Life implements Script {
         + cell(RULING, lift);
   }
 
+  /** Of a ruling that a tombstone keeps, erasure leaves only the field that can hide. */
+  @Override
+  public String servedAfterErasure(String id, long number) {
+    long lift = last(Step.LIFT, number);
+    return lift > 0 && last(Step.DELETE, number) > lift
+        ? served(id, number).replace(cell(RULING, lift), cell(RULING, lift, ""))
+        : served(id, number);
+  }
+
   @Override
   public String describe(JsonNode record) {
     StringBuilder text = new StringBuilder();

@@ -37,5 +37,10 @@ public interface Script {
   /** What a query shows once this step is searchable, in the form of {@link #describe}. */
   String served(String id, long number);
 
+  /** The same if a pass of erasure has gone over the id while it was deleted. */
+  default String servedAfterErasure(String id, long number) {
+    return served(id, number);
+  }
+
   String describe(JsonNode record);
 }

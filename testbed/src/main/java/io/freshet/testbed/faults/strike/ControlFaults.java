@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.strike;
 
+import io.freshet.testbed.faults.history.Event;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.clients.Access;
 import io.freshet.testbed.faults.clients.Operator;
@@ -50,7 +51,7 @@ final class ControlFaults {
     blows.hold();
     operator.await("the status to advise a recovery", () -> advisesRecovery(access));
     require(access.run("recover"), 1, "--yes");
-    blows.note("recover through", node);
+    blows.note(Event.Act.RECOVER, node);
     require(access.run("recover", "--yes"), 0, "works again");
     blows.note("the control group works");
     require(access.run("recover", "--yes"), 1, "needs no recovery");
