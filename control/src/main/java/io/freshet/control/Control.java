@@ -1,9 +1,5 @@
 package io.freshet.control;
 
-import io.freshet.control.wire.NodeReport;
-import io.freshet.control.recovery.Holdings;
-import io.freshet.control.recovery.Recovery;
-import io.freshet.control.recovery.Promises;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Consensus;
@@ -26,6 +22,10 @@ import io.freshet.control.node.MetadataClient;
 import io.freshet.control.node.Reception;
 import io.freshet.control.node.ShardHost;
 import io.freshet.control.node.WatermarkExchange;
+import io.freshet.control.recovery.Holdings;
+import io.freshet.control.recovery.Promises;
+import io.freshet.control.recovery.Recovery;
+import io.freshet.control.wire.NodeReport;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Usage;
 import io.freshet.model.config.Configuration;
@@ -84,7 +84,14 @@ public final class Control {
     new ControlServer(env, seat, reception, watermarks::answer, cluster, this::head).start();
     heartbeats =
         new Heartbeats(
-            env, local, link, deputy, node, cluster.configuration(), keeper::incarnation, consensus);
+            env,
+            local,
+            link,
+            deputy,
+            node,
+            cluster.configuration(),
+            keeper::incarnation,
+            consensus);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));

@@ -23,7 +23,9 @@ public final class Recoveries {
     return recovery << COUNT_BITS;
   }
 
-  /** How far a recovery moves on the small numbers: configurations' versions and shards' attempts. */
+  /**
+   * How far a recovery moves on the small numbers: configurations' versions and shards' attempts.
+   */
   public static int skip(long recovery) {
     return Math.toIntExact(recovery * NUMBERS_SKIPPED);
   }

@@ -1,12 +1,12 @@
 package io.freshet.control;
 
-import io.freshet.control.wire.LedShard;
-import java.util.function.Function;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.wire.LedShard;
 import io.freshet.control.wire.ShardReport;
 import io.freshet.runtime.KeyValueStore;
 import java.util.SortedMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,9 @@ import io.freshet.runtime.NodeId;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -88,14 +90,18 @@ class LivenessTest {
     alone.add("boss", "", EnumSet.of(Role.CONTROL));
     alone.add("worker", "", EnumSet.complementOf(EnumSet.of(Role.CONTROL)));
     alone.settle();
-    long version = alone.map().version();
+    ClusterMap before = alone.map();
+    List<ClusterMap> seen = new ArrayList<>();
+    alone.any().view().watch(seen::add);
 
     alone.world.node("boss").pause();
     alone.world.runFor(Duration.ofSeconds(30));
     alone.world.node("boss").resume();
     alone.settle();
 
-    assertThat(alone.map().version()).isEqualTo(version);
+    assertThat(seen).isNotEmpty().allMatch(map -> map.nodes().equals(before.nodes()));
+    // A keeper that has stood still for so long ends its epoch, and begins another.
+    assertThat(alone.map().version()).isEqualTo(before.version() + 2);
   }
 
   @Test

@@ -55,7 +55,8 @@ class RecoveryTest {
         new TestCluster(world, ClusterSettings.of(size).withShards(shards), "n0", "n1", "n2");
     Set<Role> control = EnumSet.of(Role.CONTROL);
     for (int i = 0; i < size; i++) {
-      cluster.add("n" + i, "zone" + i % 3, i < 3 ? control : EnumSet.complementOf(EnumSet.copyOf(control)));
+      cluster.add(
+          "n" + i, "zone" + i % 3, i < 3 ? control : EnumSet.complementOf(EnumSet.copyOf(control)));
     }
     cluster.settle();
     world.await(cluster.any().admin().apply(YAML));
@@ -117,8 +118,11 @@ class RecoveryTest {
 
   private void assertRefused(String why) {
     assertThat(prospect().isRemedy()).isFalse();
-    assertThatThrownBy(this::recover).isInstanceOf(InvalidInputException.class).hasMessageContaining(why);
-    assertThat(cluster.running()).allMatch(node -> world.node(node).environment().rpc().recovery() == 0);
+    assertThatThrownBy(this::recover)
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining(why);
+    assertThat(cluster.running())
+        .allMatch(node -> world.node(node).environment().rpc().recovery() == 0);
   }
 
   @Test
@@ -146,11 +150,13 @@ class RecoveryTest {
   void isRefusedBeforeTheUpgradeIsFinished() {
     World older = new World(2);
     Release last = new Release("0.6.0", Release.LEVEL_06, Release.LEVEL_06);
-    IntStream.range(0, 6).mapToObj(i -> older.node("n" + i)).forEach(node -> {
-      node.setRelease(last);
-      node.disk().wipe();
-      node.restart();
-    });
+    IntStream.range(0, 6)
+        .mapToObj(i -> older.node("n" + i))
+        .forEach(node -> {
+          node.setRelease(last);
+          node.disk().wipe();
+          node.restart();
+        });
     replaceCluster(older, 6, 1);
     lose("n0", "n1");
     assertRefused("needs level 5");
@@ -193,13 +199,16 @@ class RecoveryTest {
         .allMatch(gap -> gap.kind() == Doubt.RECOVERED)
         .map(Gap::source)
         .containsExactly("first", "second");
-    assertThat(Gap.decode(world.await(cluster.any().metadata().get(Metadata.GAPS)).orElseThrow().value()))
+    assertThat(
+            Gap.decode(
+                world.await(cluster.any().metadata().get(Metadata.GAPS)).orElseThrow().value()))
         .isEqualTo(gaps);
     // No holder of a lost revision can win by it, and a node's next run can write too.
     world.node("n3").kill();
     cluster.restart("n3");
     put("n3", "late", "again");
-    assertThat(world.await(cluster.any().metadata().revisionOf("late"))).isGreaterThan(lateRevision);
+    assertThat(world.await(cluster.any().metadata().revisionOf("late")))
+        .isGreaterThan(lateRevision);
   }
 
   @Test
@@ -233,7 +242,8 @@ class RecoveryTest {
     assertThat(cluster.control("n4").cuts().millis())
         .isEqualTo(time)
         .isGreaterThan(world.node("n4").environment().loop().wallMillis());
-    assertThat(cluster.any().admin().status().controllers()).hasSameElementsAs(ids("n0", "n1", "n2"));
+    assertThat(cluster.any().admin().status().controllers())
+        .hasSameElementsAs(ids("n0", "n1", "n2"));
   }
 
   @Test
@@ -267,10 +277,12 @@ class RecoveryTest {
     assertThat(cluster.running())
         .hasSize(6)
         .allMatch(node -> cluster.control(node).view().map().configuration().yaml().equals(YAML));
-    assertThat(cluster.any().admin().status().controllers()).hasSameElementsAs(ids("n0", "n1", "n2"));
+    assertThat(cluster.any().admin().status().controllers())
+        .hasSameElementsAs(ids("n0", "n1", "n2"));
     assertThat(MEMBERS)
         .allSatisfy(node ->
-            assertThat(world.node(node).disk().files()).noneMatch(file -> file.contains("control.")));
+            assertThat(world.node(node).disk().files())
+                .noneMatch(file -> file.contains("control.")));
   }
 
   @ParameterizedTest
@@ -295,7 +307,12 @@ class RecoveryTest {
     world.node("n1").resume();
     long seen =
         world.await(
-            cluster.control("n0").cuts().read().thenApply(cut -> cut.sequence(0)).exceptionally(_ -> Cuts.UNKNOWN));
+            cluster
+                .control("n0")
+                .cuts()
+                .read()
+                .thenApply(cut -> cut.sequence(0))
+                .exceptionally(_ -> Cuts.UNKNOWN));
 
     assertThat(seen).isEqualTo(isDefended ? Cuts.UNKNOWN : 1);
   }
@@ -303,10 +320,12 @@ class RecoveryTest {
   @Test
   void ofTwoOperatorsAtOnceOneRecoversAndTheOtherIsRefused() {
     lose("n0", "n1");
-    List<CompletableFuture<Recovery.Outcome>> runs = List.of(recoverThrough("n3"), recoverThrough("n5"));
+    List<CompletableFuture<Recovery.Outcome>> runs =
+        List.of(recoverThrough("n3"), recoverThrough("n5"));
     world.runUntil(() -> runs.stream().allMatch(CompletableFuture::isDone));
 
-    assertThat(runs).filteredOn(CompletableFuture::isCompletedExceptionally)
+    assertThat(runs)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
         .singleElement()
         .satisfies(run -> assertThat(run.exceptionNow()).isInstanceOf(InvalidInputException.class));
     assertThatThrownBy(this::recover).hasMessageContaining("needs no recovery");

@@ -1,11 +1,11 @@
 package io.freshet.control;
 
-import io.freshet.control.wire.LedShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
+import io.freshet.control.wire.LedShard;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;

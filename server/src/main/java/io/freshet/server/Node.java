@@ -166,7 +166,8 @@ public final class Node {
         sources,
         control.watermarks(),
         new Erasure(
-            env, control, shards, new Purger(env, control, consensus, shards, search, queries)), control.recovery());
+            env, control, shards, new Purger(env, control, consensus, shards, search, queries)),
+        control.recovery());
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */

@@ -409,7 +409,8 @@ public final class Sources implements AutoCloseable {
     return inBackground(
             () -> {
               Deployment current = deployed();
-              if (!LeftSlots.giveUp(current.context, source) && !current.context.gaps().endRecoveryOf(source)) {
+              if (!LeftSlots.giveUp(current.context, source)
+                  && !current.context.gaps().endRecoveryOf(source)) {
                 current.blocks.source(source).resume(current.context);
               }
               return source;

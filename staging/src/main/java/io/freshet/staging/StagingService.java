@@ -1,7 +1,5 @@
 package io.freshet.staging;
 
-import io.freshet.staging.wire.Lineage;
-import io.freshet.control.wire.LedShard;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -14,6 +12,7 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.ShardReplicas;
+import io.freshet.control.wire.LedShard;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
@@ -41,6 +40,7 @@ import io.freshet.staging.shard.StorePurge;
 import io.freshet.staging.split.Splits;
 import io.freshet.staging.wire.Inquiry;
 import io.freshet.staging.wire.InquiryReply;
+import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LinkBatch;
 import io.freshet.staging.wire.Redirect;
 import io.freshet.staging.wire.ShardState;

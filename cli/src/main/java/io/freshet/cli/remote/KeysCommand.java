@@ -20,7 +20,12 @@ import tools.jackson.databind.node.ObjectNode;
     name = "keys",
     header = "Makes, lists, revokes and resumes API keys.",
     description = "Example: freshet keys create website --role search",
-    subcommands = {KeysCommand.Create.class, KeysCommand.ListAll.class, KeysCommand.Revoke.class, KeysCommand.Resume.class})
+    subcommands = {
+      KeysCommand.Create.class,
+      KeysCommand.ListAll.class,
+      KeysCommand.Revoke.class,
+      KeysCommand.Resume.class
+    })
 public final class KeysCommand extends CommandGroup {
   @Command(
       name = "create",
@@ -85,11 +90,12 @@ public final class KeysCommand extends CommandGroup {
     protected int run(FreshetClient client) {
       return print(
           client.call(Request.of("GET", "/v1/keys")),
-          reply ->
-              {
-            TextTable table = new TextTable().properties("name", "roles", "groups", "filter", "fields");
+          reply -> {
+            TextTable table =
+                new TextTable().properties("name", "roles", "groups", "filter", "fields");
             boolean anyIsSuspended = reply.path("keys").findValue("suspended") != null;
-            (anyIsSuspended ? table.properties("suspended") : table).print(reply.path("keys"), out());
+            (anyIsSuspended ? table.properties("suspended") : table)
+                .print(reply.path("keys"), out());
           });
     }
   }

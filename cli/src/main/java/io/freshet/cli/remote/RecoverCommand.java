@@ -22,7 +22,8 @@ public final class RecoverCommand extends RemoteCommand {
   protected int run(FreshetClient client) {
     JsonNode plan = client.call(Request.of("GET", PATH));
     if (!plan.path("obstacles").isEmpty()) {
-      throw new CommandException("nothing was done, because " + joined(plan.path("obstacles"), "; "));
+      throw new CommandException(
+          "nothing was done, because " + joined(plan.path("obstacles"), "; "));
     }
     err().println("The control group has lost its majority. If you found it anew:");
     plan.path("risks").forEach(risk -> err().println("- " + TextTable.printable(risk.asString())));

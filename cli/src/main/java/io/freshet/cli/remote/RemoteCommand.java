@@ -1,7 +1,5 @@
 package io.freshet.cli.remote;
 
-import java.util.Optional;
-import java.io.Console;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.ClusterCommand;
@@ -9,12 +7,14 @@ import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.model.InvalidInputException;
+import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,6 +1,5 @@
 package io.freshet.control.cut;
 
-import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -9,6 +8,7 @@ import io.freshet.control.Metadata;
 import io.freshet.control.Watermarks;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
 import java.util.Optional;

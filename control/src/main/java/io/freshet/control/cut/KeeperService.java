@@ -1,18 +1,17 @@
 package io.freshet.control.cut;
 
-import io.freshet.runtime.Defence;
-import io.freshet.runtime.AgeClock;
-import io.freshet.control.layout.KeeperPlanner;
-import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.control.Recoveries;
+import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.KeeperCall;
 import io.freshet.control.wire.KeeperReply;
 import io.freshet.control.wire.KeeperReply.Standing;
+import io.freshet.runtime.AgeClock;
+import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import java.time.Duration;
@@ -28,8 +27,9 @@ public final class KeeperService {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /**
-   * A recovery begins only once no control leader has been heard for longer than this. A keeper that
-   * stood still for so long may have been replaced unawares, together with a majority of its peers.
+   * A recovery begins only once no control leader has been heard for longer than this. A keeper
+   * that stood still for so long may have been replaced unawares, together with a majority of its
+   * peers.
    */
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 

@@ -1,8 +1,5 @@
 package io.freshet.control.group;
 
-import java.util.stream.Stream;
-import io.freshet.control.wire.Inheritance;
-import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -10,9 +7,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.Metadata;
+import io.freshet.control.Recoveries;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Inheritance;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.StoredValue;
 import io.freshet.control.wire.Writes;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the control group replicates. All of it is held in memory too. */
 public final class ControlMachine implements StateMachine<Reply> {

@@ -1,10 +1,10 @@
 package io.freshet.control.group;
 
-import io.freshet.control.Recoveries;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.Recoveries;
 import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;

@@ -1,10 +1,10 @@
 package io.freshet.control.layout;
 
-import io.freshet.control.Recoveries;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.Members;
 import io.freshet.consensus.Replica;
+import io.freshet.control.Recoveries;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;

@@ -1,8 +1,8 @@
 package io.freshet.control.layout;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import com.google.protobuf.ByteString;
+
+import com.google.common.collect.Lists;
 import io.freshet.control.Recoveries;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Copies;
@@ -15,12 +15,12 @@ import io.freshet.control.wire.NodeReport;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Split;
 import io.freshet.model.config.Configuration;
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the first layout of a control group that is founded anew. It starts from the newest layout
@@ -43,7 +43,8 @@ public record RecoveredLayout(
         newest.with(newest.change().addAllMembers(members()).addAllShards(shards()).build());
     List<String> seats =
         new Spread(layout, Role.CONTROL, Pace.unlimited(), Stream.empty())
-            .repair(List.of(), Planner.controllersWanted(layout.policy()), _ -> false, Needs.none());
+            .repair(
+                List.of(), Planner.controllersWanted(layout.policy()), _ -> false, Needs.none());
     Copies controllers =
         Handover.towards(
             Copies.newBuilder().addWanted(founder).build(),
@@ -106,7 +107,8 @@ public record RecoveredLayout(
    */
   public @Nullable Configuration configuration() {
     return Stream.concat(
-            Stream.of(newest.configuration()), led.values().stream().map(LedShard::getConfiguration))
+            Stream.of(newest.configuration()),
+            led.values().stream().map(LedShard::getConfiguration))
         .filter(encoded -> !encoded.isEmpty())
         .distinct()
         .map(Configuration::decode)

@@ -1,7 +1,7 @@
 package io.freshet.control.layout;
 
-import io.freshet.control.Recoveries;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.Recoveries;
 import io.freshet.control.Role;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;

@@ -1,6 +1,5 @@
 package io.freshet.control.node;
 
-import java.util.function.LongSupplier;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.NodeSettings;
@@ -25,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -84,7 +84,9 @@ public final class LeaderLink {
   /** The leader that answered lately, for any thread. */
   public @Nullable NodeId recentLeader() {
     Contact last = contact;
-    return last != null && !env.hasShutOut(last.recovery()) && env.loop().nanoTime() - last.atNanos() < CONTACT_LASTS.toNanos()
+    return last != null
+            && !env.hasShutOut(last.recovery())
+            && env.loop().nanoTime() - last.atNanos() < CONTACT_LASTS.toNanos()
         ? last.leader()
         : null;
   }

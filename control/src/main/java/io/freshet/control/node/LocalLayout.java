@@ -1,9 +1,8 @@
 package io.freshet.control.node;
 
-import io.freshet.runtime.UnavailableException;
-import io.freshet.control.Recoveries;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.Recoveries;
 import io.freshet.control.group.RecentDeltas;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Delta;
@@ -12,6 +11,7 @@ import io.freshet.control.wire.Shard;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;

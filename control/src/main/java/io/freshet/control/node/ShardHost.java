@@ -1,15 +1,14 @@
 package io.freshet.control.node;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.control.wire.LedShard;
-import java.util.function.Function;
+
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
 import io.freshet.consensus.StateMachine;
 import io.freshet.control.ShardReplicas;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Copies;
+import io.freshet.control.wire.LedShard;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.ShardReport;
 import io.freshet.runtime.Environment;
@@ -23,6 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,8 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
                     shard
                         .getValue()
                         .readBarrier()
-                        .thenRun(() -> led.put(shard.getKey(), describe(shard.getKey(), shard.getValue())))
+                        .thenRun(() ->
+                            led.put(shard.getKey(), describe(shard.getKey(), shard.getValue())))
                         .handle((_, failure) -> failure == null))
                 .toList())
         .thenApply(_ -> led);

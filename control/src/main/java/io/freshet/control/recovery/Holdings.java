@@ -80,7 +80,8 @@ public final class Holdings {
     return (call.hasPromise() ? promises.give(call.getPromise()) : completedFuture(false))
         .thenCompose(hasPromised ->
             led.get()
-                .thenApply(shards -> report().setHasPromised(hasPromised).putAllLed(shards).build()));
+                .thenApply(
+                    shards -> report().setHasPromised(hasPromised).putAllLed(shards).build()));
   }
 
   private NodeReport.Builder report() {
@@ -122,7 +123,8 @@ public final class Holdings {
         newestStore()
             .map(Replica::machine)
             .orElseThrow(() ->
-                new UnavailableException(env.self() + " no longer has a store of the control group"))
+                new UnavailableException(
+                    env.self() + " no longer has a store of the control group"))
             .valuesAfter(key)
             .iterator());
   }

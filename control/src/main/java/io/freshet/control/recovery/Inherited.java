@@ -11,8 +11,8 @@ import java.util.TreeMap;
 
 /**
  * The metadata with which a recovery founds the control group. It begins as a surviving member had
- * it, so it may lack any number of the latest writes, and it is empty if no member survived. Whoever
- * relies on a value never going back must mend that value here.
+ * it, so it may lack any number of the latest writes, and it is empty if no member survived.
+ * Whoever relies on a value never going back must mend that value here.
  */
 public final class Inherited {
   private final long revision;

@@ -2,7 +2,6 @@ package io.freshet.control.recovery;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import io.freshet.control.Recoveries;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.NodeReport;
@@ -85,7 +84,8 @@ public record Prospect(
     }
     survey
         .nodesThat(NodeReport::getIsRecovering)
-        .forEach(node -> obstacles.add("node " + node + " is running a recovery; wait for its end"));
+        .forEach(
+            node -> obstacles.add("node " + node + " is running a recovery; wait for its end"));
     survey
         .nodesThat(NodeReport::getStoreWaits)
         .forEach(node ->

@@ -1,6 +1,5 @@
 package io.freshet.control.recovery;
 
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -13,6 +12,7 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,8 @@ public final class Recovery {
   }
 
   private CompletableFuture<Survey> survey(Duration timeout) {
-    return Survey.take(env.rpc(), local.latest(), Set.of(), SurveyCall.getDefaultInstance(), timeout);
+    return Survey.take(
+        env.rpc(), local.latest(), Set.of(), SurveyCall.getDefaultInstance(), timeout);
   }
 
   private String notJoined() {

@@ -60,7 +60,11 @@ final class RecoveryAttempt {
   private final Set<String> promised = new HashSet<>();
 
   RecoveryAttempt(
-      Environment env, LocalLayout local, ControlGroups groups, long number, Recovery.Repair repair) {
+      Environment env,
+      LocalLayout local,
+      ControlGroups groups,
+      long number,
+      Recovery.Repair repair) {
     this.env = env;
     this.local = local;
     this.groups = groups;
@@ -170,7 +174,8 @@ final class RecoveryAttempt {
             && configuration.indexes().stream().anyMatch(index -> index.schedule().isSet());
     Delta.Builder whole =
         recovered.whole(
-            env.self().address(), CutClock.recover(metadata, survey.cutMillis(), present, needsTime));
+            env.self().address(),
+            CutClock.recover(metadata, survey.cutMillis(), present, needsTime));
     if (configuration != null) {
       whole.setConfiguration(configuration.encode());
       whole.setGaps(RecoveryGaps.addedTo(Layout.NONE.with(whole.build()), configuration, present));
@@ -200,8 +205,8 @@ final class RecoveryAttempt {
     }
     return replica
         .propose(Command.newBuilder().setInheritance(piece).build().toByteString())
-        .thenCompose(reply ->
-            piece.hasLayout() ? completedFuture(reply) : propose(replica, values, layout));
+        .thenCompose(
+            reply -> piece.hasLayout() ? completedFuture(reply) : propose(replica, values, layout));
   }
 
   /** Completes once the condition holds or the time is over. */

@@ -29,7 +29,12 @@ final class RecoveryGaps {
       for (GroupSpec group : index.groups()) {
         for (String source : index.sourcesOf(group)) {
           Gap gap =
-              Gap.of(Doubt.RECOVERED, source, group.id(), Long.toString(layout.recovery()), REASON.formatted(source))
+              Gap.of(
+                      Doubt.RECOVERED,
+                      source,
+                      group.id(),
+                      Long.toString(layout.recovery()),
+                      REASON.formatted(source))
                   .datedAt(millis);
           if (!gaps.contains(gap)) {
             gaps.add(gap);

@@ -1,9 +1,9 @@
 package io.freshet.control.recovery;
 
-import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.LedShard;
@@ -70,7 +70,11 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
     return highest(NodeReport::getVersion)
         .filter(best -> best.getValue().getVersion() > newest.version())
         .map(best ->
-            rpc.call(new NodeId(best.getKey()), Holdings.LAYOUT, Empty.getDefaultInstance(), TIME_TO_FETCH)
+            rpc.call(
+                    new NodeId(best.getKey()),
+                    Holdings.LAYOUT,
+                    Empty.getDefaultInstance(),
+                    TIME_TO_FETCH)
                 .thenApply(Layout.NONE::with))
         .orElseGet(() -> completedFuture(newest));
   }
@@ -109,7 +113,8 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
           .forEach((number, shard) -> {
             if (number < shards.size()
                 && shard.getMembers().getAttempt() == Layout.attempt(shards.get(number))) {
-              led.merge(number, shard, (one, other) -> one.getHead() > other.getHead() ? one : other);
+              led.merge(
+                  number, shard, (one, other) -> one.getHead() > other.getHead() ? one : other);
             }
           });
     }
@@ -117,8 +122,8 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
   }
 
   /**
-   * The shards that may hold acknowledged writes, and lack a leader or a majority among these nodes.
-   * A child holds none of its own until its parent is sealed.
+   * The shards that may hold acknowledged writes, and lack a leader or a majority among these
+   * nodes. A child holds none of its own until its parent is sealed.
    */
   List<Integer> shardsLackingMajority(Set<String> nodes) {
     SortedMap<Integer, LedShard> led = led();

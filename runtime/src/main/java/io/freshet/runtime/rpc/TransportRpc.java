@@ -242,7 +242,8 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
     } else if (Transport.clash(to, cluster, from, carried.getCluster()) == null) {
       dispatch(
           new Path(from, lane, lastHop),
-          takeRecovery(new Header(Kind.valueOf(carried.getKind()), carried.getCall(), carried.getName())),
+          takeRecovery(
+              new Header(Kind.valueOf(carried.getKind()), carried.getCall(), carried.getName())),
           new Body.Encoded(carried.getBody().asReadOnlyByteBuffer()));
     }
   }

@@ -1,12 +1,12 @@
 package io.freshet.search.query;
 
-import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package io.freshet.server.erasure;
 
-import java.util.concurrent.TimeUnit;
-import io.freshet.control.recovery.Inherited;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -11,6 +9,7 @@ import com.google.protobuf.Empty;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
 import io.freshet.control.Placement;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.control.wire.Split;
 import io.freshet.model.Fence;
 import io.freshet.model.Fields;
@@ -43,6 +42,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;

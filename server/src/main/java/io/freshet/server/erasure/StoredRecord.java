@@ -1,8 +1,8 @@
 package io.freshet.server.erasure;
 
-import io.freshet.control.recovery.Inherited;
 import com.google.protobuf.ByteString;
 import io.freshet.control.Metadata;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.model.json.Json;
 import io.freshet.sources.support.Task;
 import java.util.Optional;

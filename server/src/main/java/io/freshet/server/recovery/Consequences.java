@@ -36,7 +36,9 @@ record Consequences(
           "Every source gets a gap. If its groups can hide items, searches stay closed until it is reloaded or you accept the gap.");
     }
     if (operatorsKey != null) {
-      risks.add("Every API key but %s is suspended until you resume it. One that was made just before the loss may be gone.".formatted(operatorsKey));
+      risks.add(
+          "Every API key but %s is suspended until you resume it. One that was made just before the loss may be gone."
+              .formatted(operatorsKey));
     }
     return risks;
   }
@@ -45,7 +47,8 @@ record Consequences(
   List<String> nextSteps(boolean isSettled, int members) {
     List<String> steps = new ArrayList<>();
     if (!isSettled) {
-      steps.add("The control group is still moving to its members. Wait until `freshet status` is healthy.");
+      steps.add(
+          "The control group is still moving to its members. Wait until `freshet status` is healthy.");
     } else if (members < 3) {
       steps.add(
           "The control group has only %d of three members. Start more nodes with the control role."
@@ -56,8 +59,7 @@ record Consequences(
           "Look through `freshet keys list`. Run `freshet keys resume NAME` for each key that should work, and revoke the others.");
     }
     if (hasSources()) {
-      steps.add(
-          "See the gaps in `freshet status`. Each says how to end it.");
+      steps.add("See the gaps in `freshet status`. Each says how to end it.");
     }
     steps.add("Check the configuration and any drains, and then take a backup.");
     return steps;

@@ -1,8 +1,8 @@
 package io.freshet.server.routes;
 
-import io.freshet.server.recovery.RecoveryRoutes;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
+import io.freshet.server.recovery.RecoveryRoutes;
 import io.freshet.server.routes.admin.AuditRoutes;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.routes.admin.ClusterRoutes;
@@ -36,7 +36,8 @@ public final class Api {
   private Api() {}
 
   /**
-   * Every node reports on itself and its cluster, and can recover it. Only a gateway serves the rest.
+   * Every node reports on itself and its cluster, and can recover it. Only a gateway serves the
+   * rest.
    *
    * @param keys null on a node without credentials
    */

@@ -1,6 +1,5 @@
 package io.freshet.server.routes;
 
-import io.freshet.control.recovery.Recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.assembly.Rebuilds;
@@ -13,6 +12,7 @@ import io.freshet.control.Metadata;
 import io.freshet.control.Watermarks;
 import io.freshet.control.cut.CutClock;
 import io.freshet.control.node.WatermarkExchange;
+import io.freshet.control.recovery.Recovery;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;

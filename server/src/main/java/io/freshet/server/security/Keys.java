@@ -1,14 +1,14 @@
 package io.freshet.server.security;
 
-import io.freshet.control.recovery.Inherited;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
@@ -297,7 +297,8 @@ public final class Keys {
       }
     }
     lastRead.forEach((digest, grant) ->
-        keys.put(grant.name(), new Stored(grant, digest, false).withSuspended(!grant.equals(operator))));
+        keys.put(
+            grant.name(), new Stored(grant, digest, false).withSuspended(!grant.equals(operator))));
     for (Stored key : keys.values()) {
       if (marked.contains(key.digest()) || key.equals(firstAdmin)) {
         inherited.delete(placeOf(key));
@@ -323,7 +324,9 @@ public final class Keys {
               ? metadata.delete(PREFIX + name).thenCompose(_ -> resume(name))
               : metadata
                   .compareAndSet(
-                      PREFIX + name, found.orElseThrow().revision(), encode(key.withSuspended(false)))
+                      PREFIX + name,
+                      found.orElseThrow().revision(),
+                      encode(key.withSuspended(false)))
                   .thenCompose(_ -> resume(name));
         });
   }
@@ -428,7 +431,9 @@ public final class Keys {
             .compareAndSet(
                 entry.key(),
                 entry.revision(),
-                encode(new Stored(grant.withMeaning(meaning), key.digest(), key.revoked(), key.suspended())))
+                encode(
+                    new Stored(
+                        grant.withMeaning(meaning), key.digest(), key.revoked(), key.suspended())))
             .thenApply(_ -> true);
   }
 
@@ -467,9 +472,7 @@ public final class Keys {
         .thenCompose(entries -> {
           if (key.revoked()
               && mayBeFirstAdmin.test(key.digest())
-              && entries.stream()
-                  .map(Keys::decode)
-                  .noneMatch(Stored::worksAsAdmin)) {
+              && entries.stream().map(Keys::decode).noneMatch(Stored::worksAsAdmin)) {
             throw new InvalidInputException(LAST_ADMIN);
           }
           String mark = RESTORED + key.digest();
@@ -521,7 +524,10 @@ public final class Keys {
       refresh =
           readAll()
               .thenApply(keys ->
-                  keys.stream().filter(key -> !key.rests()).collect(Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
+                  keys.stream()
+                      .filter(key -> !key.rests())
+                      .collect(
+                          Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
               .handle((byDigest, _) -> adopt(byDigest, startedAt));
     }
     return refresh;
@@ -555,7 +561,8 @@ public final class Keys {
           }
           // Credentials that have been replaced may have left their first key suspended.
           keys.removeIf(key ->
-              key.revoked() || (key.grant().name().equals(FIRST_ADMIN) && !isFirstAdmin(key.digest())));
+              key.revoked()
+                  || (key.grant().name().equals(FIRST_ADMIN) && !isFirstAdmin(key.digest())));
           return keys;
         });
   }

@@ -1,6 +1,5 @@
 package io.freshet.server.security;
 
-import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Role;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -85,7 +85,10 @@ class KeysTest {
     assertThat(world.await(elsewhere.check(operator))).contains(OPERATOR);
     assertThat(world.await(elsewhere.check(reader))).isEmpty();
     assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
-    assertThat(here.list().join()).filteredOn(Keys.Listed::isSuspended).map(key -> key.grant().name()).containsExactly("admin", "site");
+    assertThat(here.list().join())
+        .filteredOn(Keys.Listed::isSuspended)
+        .map(key -> key.grant().name())
+        .containsExactly("admin", "site");
     assertThat(Keys.export(metadata).join()).containsOnlyKeys("ops", "site");
     assertThatThrownBy(() -> here.revoke("ops").join()).hasMessageContaining("last admin key");
 

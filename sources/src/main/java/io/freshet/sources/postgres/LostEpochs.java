@@ -9,9 +9,9 @@ public final class LostEpochs {
   private LostEpochs() {}
 
   /**
-   * A stored epoch may have had successors that nobody remembers. So each source begins anew, with a
-   * slot and a snapshot, as after a restore. Epochs begin far more seldom than once a second, so the
-   * present second is above every number that was counted up to.
+   * A stored epoch may have had successors that nobody remembers. So each source begins anew, with
+   * a slot and a snapshot, as after a restore. Epochs begin far more seldom than once a second, so
+   * the present second is above every number that was counted up to.
    */
   public static void recover(Inherited metadata, long millis) {
     metadata.deleteAll(Slots.EPOCHS);

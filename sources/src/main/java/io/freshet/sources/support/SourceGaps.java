@@ -125,8 +125,8 @@ public final class SourceGaps {
   }
 
   /**
-   * Takes an operator's word that a recovery has lost nothing of a source, and says whether the name
-   * means that.
+   * Takes an operator's word that a recovery has lost nothing of a source, and says whether the
+   * name means that.
    *
    * @param name the source's, followed by {@code .recovery}. No source has it, so the word approves
    *     nothing else

@@ -506,7 +506,8 @@ public final class ShardLeader {
   private @Nullable Configuration newerConfiguration() {
     ClusterMap map = cluster.map();
     // A recovery may have read the shard's configuration already, and would miss a later one.
-    Configuration known = map == null || env.hasShutOut(map.recovery()) ? null : map.configuration();
+    Configuration known =
+        map == null || env.hasShutOut(map.recovery()) ? null : map.configuration();
     return known != null && known.version() > shard.configurationVersion() ? known : null;
   }
 

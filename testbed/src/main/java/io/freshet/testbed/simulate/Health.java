@@ -1,6 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.control.node.ControlGroups;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.consensus.Members;
@@ -9,6 +8,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
+import io.freshet.control.node.ControlGroups;
 import io.freshet.control.node.ShardHost;
 import io.freshet.model.Fence;
 import io.freshet.runtime.NodeId;

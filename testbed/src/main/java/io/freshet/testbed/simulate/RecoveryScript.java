@@ -64,11 +64,15 @@ final class RecoveryScript {
     simulation.boot();
     cluster.avoidAll(avoided);
     simulation.traffic.loadColdItems("cold-", random.nextInt(1, 200));
-    world.network().observe(message -> {
-      if (message.header().name().startsWith("recovery.") && --messagesUntilFault == 0) {
-        world.schedule(millis(random.nextBoolean() ? 1 : 60), () -> strike(world.node(random.nextBoolean() ? message.from() : message.to())));
-      }
-    });
+    world
+        .network()
+        .observe(message -> {
+          if (message.header().name().startsWith("recovery.") && --messagesUntilFault == 0) {
+            world.schedule(
+                millis(random.nextBoolean() ? 1 : 60),
+                () -> strike(world.node(random.nextBoolean() ? message.from() : message.to())));
+          }
+        });
     for (int round = 0; round < ROUNDS; round++) {
       playRound();
     }
@@ -77,7 +81,8 @@ final class RecoveryScript {
   private void playRound() {
     List<SimulatedNode> members = controllers();
     Collections.shuffle(members, random);
-    List<SimulatedNode> victims = members.subList(0, random.nextInt(4) == 0 ? members.size() : members.size() / 2 + 1);
+    List<SimulatedNode> victims =
+        members.subList(0, random.nextInt(4) == 0 ? members.size() : members.size() / 2 + 1);
     changeSomething();
     keepNewsFrom(members.subList(victims.size(), members.size()), victims);
     world.runFor(millis(1500));
@@ -164,7 +169,8 @@ final class RecoveryScript {
   private boolean wouldLoseAShard(List<SimulatedNode> victims) {
     return map().placements().stream()
         .map(Placement::staging)
-        .anyMatch(copies -> copies.stream().filter(ids(victims)::contains).count() > (copies.size() == 3 ? 1 : 0));
+        .anyMatch(copies ->
+            copies.stream().filter(ids(victims)::contains).count() > (copies.size() == 3 ? 1 : 0));
   }
 
   private void lose(List<SimulatedNode> victims, Loss loss) {
@@ -266,10 +272,12 @@ final class RecoveryScript {
     if (random.nextInt(3) == 0) {
       SimulatedNode other = anyOtherMachine();
       openRuns++;
-      world.schedule(millis(random.nextBoolean() ? 3 : 5000), () -> {
-        openRuns--;
-        recoverThrough(other);
-      });
+      world.schedule(
+          millis(random.nextBoolean() ? 3 : 5000),
+          () -> {
+            openRuns--;
+            recoverThrough(other);
+          });
     }
     return Optional.of("the control group has no leader");
   }

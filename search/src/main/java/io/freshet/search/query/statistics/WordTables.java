@@ -1,11 +1,11 @@
 package io.freshet.search.query.statistics;
 
-import io.freshet.control.recovery.Inherited;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.control.Metadata;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;

@@ -1,7 +1,7 @@
 package io.freshet.server.backup.job;
 
-import io.freshet.control.recovery.Inherited;
 import com.google.protobuf.Empty;
+import io.freshet.control.recovery.Inherited;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.server.jobs.Job;

@@ -1,14 +1,13 @@
 package io.freshet.server.routes.status;
 
-import java.util.stream.Stream;
-import io.freshet.control.recovery.Prospect;
-import io.freshet.control.recovery.Recovery;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
+import io.freshet.control.recovery.Prospect;
+import io.freshet.control.recovery.Recovery;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds the controllers that are missing while they have no leader. The map cannot tell then, since

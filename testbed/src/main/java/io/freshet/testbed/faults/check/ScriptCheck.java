@@ -78,7 +78,8 @@ final class ScriptCheck {
         LongStream.rangeClosed(least, most)
             .filter(it ->
                 script.served(id, it).equals(shown)
-                    || (glimpse.end() > erasingFrom && script.servedAfterErasure(id, it).equals(shown)))
+                    || (glimpse.end() > erasingFrom
+                        && script.servedAfterErasure(id, it).equals(shown)))
             .toArray();
     OptionalLong first = LongStream.of(fitting).findFirst();
     String evidence =

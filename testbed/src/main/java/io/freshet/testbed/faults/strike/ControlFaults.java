@@ -1,9 +1,9 @@
 package io.freshet.testbed.faults.strike;
 
-import io.freshet.testbed.faults.history.Event;
 import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.clients.Access;
 import io.freshet.testbed.faults.clients.Operator;
+import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.outside.SourceServers;
 import java.io.IOException;
 import java.util.List;

@@ -130,7 +130,8 @@ public final class Nemesis {
       case SEARCH_FLOOD -> blows.note("the flood got " + crowd.flood(hold));
       case LARGE_REPLIES -> blows.note("the large pages got " + crowd.askForLargePages(hold));
       case REBOOT_ALL -> rebootAll();
-      case LOST_CONTROL_MAJORITY -> new ControlFaults(nodes, operator, blows, victims).loseMajority();
+      case LOST_CONTROL_MAJORITY ->
+          new ControlFaults(nodes, operator, blows, victims).loseMajority();
       case CRASH_IN_MOVE -> events.strikeInMoves(half -> blows.crash(half.getFirst()));
       case RESTART_DRAINED -> new DrainFaults(nodes, operator, blows).restartDrained();
       case PARTITION_IN_MOVE -> events.strikeInMoves(half -> blows.partition(half, true, true));
