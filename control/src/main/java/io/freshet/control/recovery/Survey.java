@@ -17,10 +17,10 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  * @param newest the newest layout that any of them holds
  * @param reports by address, from those that answered
  */
-record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeReport> reports) {
+record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, NodeReport> reports) {
   private static final Duration TIME_TO_FETCH = Duration.ofSeconds(10);
 
   /**
@@ -48,7 +48,7 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
   }
 
   private CompletableFuture<Survey> complete(Rpc rpc, SurveyCall call, Duration timeout) {
-    SortedSet<String> unasked = new TreeSet<>(newest.members().keySet());
+    NavigableSet<String> unasked = new TreeSet<>(newest.members().keySet());
     unasked.add(rpc.self().address());
     unasked.removeAll(asked);
     if (unasked.isEmpty()) {
@@ -84,7 +84,7 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
         .max(Comparator.comparingLong(report -> number.applyAsLong(report.getValue())));
   }
 
-  SortedSet<String> nodesThat(Predicate<NodeReport> test) {
+  NavigableSet<String> nodesThat(Predicate<NodeReport> test) {
     return new TreeSet<>(Maps.filterValues(reports, test::test).keySet());
   }
 
@@ -104,8 +104,8 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
   }
 
   /** By number, the shards whose leaders answered. */
-  SortedMap<Integer, LedShard> led() {
-    SortedMap<Integer, LedShard> led = new TreeMap<>();
+  NavigableMap<Integer, LedShard> led() {
+    NavigableMap<Integer, LedShard> led = new TreeMap<>();
     List<Shard> shards = newest.shards();
     for (NodeReport report : reports.values()) {
       report
@@ -126,8 +126,8 @@ record Survey(Layout newest, SortedSet<String> asked, SortedMap<String, NodeRepo
    * nodes. A child holds none of its own until its parent is sealed.
    */
   List<Integer> shardsLackingMajority(Set<String> nodes) {
-    SortedMap<Integer, LedShard> led = led();
-    SortedSet<Integer> needed = new TreeSet<>();
+    NavigableMap<Integer, LedShard> led = led();
+    NavigableSet<Integer> needed = new TreeSet<>();
     IntStream.range(0, newest.servingShards()).forEach(needed::add);
     led.values().forEach(shard -> needed.addAll(shard.getChildrenList()));
     return needed.stream()
