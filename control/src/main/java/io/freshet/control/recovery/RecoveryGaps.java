@@ -11,11 +11,6 @@ import java.util.List;
 
 /** A source may have noted a loss in the control group alone, so each gets a gap. */
 final class RecoveryGaps {
-  private static final String REASON =
-      "the control group was recovered, and may have forgotten a loss of this source's changes."
-          + " A complete reload ends this gap, and a PostgreSQL source takes one by itself."
-          + " If you know that nothing was lost, run `freshet sources resume %s.recovery`";
-
   private RecoveryGaps() {}
 
   /** The layout's open gaps, and then one for each source and each group that it fills. */
@@ -34,7 +29,7 @@ final class RecoveryGaps {
                       source,
                       group.id(),
                       Long.toString(layout.recovery()),
-                      REASON.formatted(source))
+                      reason(source))
                   .datedAt(millis);
           if (!gaps.contains(gap)) {
             gaps.add(gap);
@@ -43,5 +38,12 @@ final class RecoveryGaps {
       }
     }
     return Gap.encode(gaps);
+  }
+
+  private static String reason(String source) {
+    return ("the control group was recovered, and may have forgotten a loss of this source's changes."
+            + " A complete reload ends this gap, and a PostgreSQL source takes one by itself."
+            + " If you know that nothing was lost, run `freshet sources resume %s.recovery`")
+        .formatted(source);
   }
 }
