@@ -4,6 +4,7 @@ import static io.freshet.model.json.FieldsReader.MAX_GROUP_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
+import io.freshet.model.EarlierWrites;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
@@ -66,7 +67,7 @@ public final class RecordBuilder {
     if (row.isDeleted()) {
       return new ItemRecord(id, Visibility.DELETED, row.bare());
     }
-    Row converted = converted(row);
+    Row converted = converted(withInheritedTimes(row));
     Row stored = withoutKeptBans(withNextItemsValuesHeld(converted));
     Row served = withoutKeptInputs(stored);
     for (GroupSpec group : dependents) {
@@ -80,10 +81,50 @@ public final class RecordBuilder {
     for (Cell cell : oversizedIn(row)) {
       served = served.with(withoutValue(cell));
     }
+    served = withoutEarlierWrites(served);
     return new ItemRecord(
         id,
         whyConvertedIsHidden(converted) == null ? Visibility.VISIBLE : Visibility.HIDDEN,
         served);
+  }
+
+  /**
+   * An earlier item's times are served as a withdrawn value's are, since queries apply the clock.
+   */
+  private Row withInheritedTimes(Row row) {
+    Row served = row;
+    for (Cell cell : row.cellsWithEarlierWrites()) {
+      Fields binding = cell.marks().earlier().binding();
+      Fields times = FieldEdits.only(binding, configuration.boundsAcrossRollback(cell.group()));
+      if (cell.version() == null && !binding.equals(Fields.EMPTY)) {
+        Marks marks = cell.marks().withdrawn(cell.changedAt(), null);
+        served =
+            served.with(
+                new Cell(
+                    cell.group(),
+                    cell.changedAt(),
+                    marks.shown(),
+                    cell.owed(),
+                    false,
+                    cell.precedence(),
+                    times,
+                    marks));
+      } else if (cell.isWithdrawn() && !times.equals(Fields.EMPTY)) {
+        served =
+            served.with(
+                cell.withFields(FieldEdits.patch(times, cell.valueOrEmpty(_ -> Fields.EMPTY))));
+      }
+    }
+    return served;
+  }
+
+  /** Nothing else of an earlier item leaves the assembler. */
+  private static Row withoutEarlierWrites(Row row) {
+    Row served = row;
+    for (Cell cell : row.cellsWithEarlierWrites()) {
+      served = served.with(cell.withMarks(cell.marks().withEarlier(EarlierWrites.NONE)));
+    }
+    return served;
   }
 
   /** A debt takes the place of such a value's hold, and {@code serve_stale} would then show it. */
@@ -179,6 +220,14 @@ public final class RecordBuilder {
       cell = withOnlyBounds(cell);
       result = result.with(cell);
     }
+    FieldRef link = group.link();
+    if (link != null
+        && cell.version() != null
+        && input.marks().earlier().binding().get(link.field()) != null) {
+      // Its parent is an earlier item's.
+      cell = withOnlyBounds(cell);
+      result = result.with(cell);
+    }
     if (isKeptToHide(source, input)) {
       result = result.with(withOnlyBounds(input));
       if (cell.version() != null && requireNonNull(sources.get(group.id())).size() == 1) {
@@ -227,7 +276,7 @@ public final class RecordBuilder {
 
   /** Why queries do not see an item that is not deleted, or null if they do. */
   public @Nullable String whyHidden(Row row) {
-    return whyConvertedIsHidden(converted(row));
+    return whyConvertedIsHidden(converted(withInheritedTimes(row)));
   }
 
   /**
@@ -326,6 +375,13 @@ public final class RecordBuilder {
       }
       if (group.hasHideWhen() && cell.marks().lineage().hasTakedown()) {
         return "an earlier item with its id is still taken down in " + group.name();
+      }
+    }
+    for (Cell cell : row.cellsWithEarlierWrites()) {
+      GroupSpec group = configuration.group(cell.group());
+      if (group != null && cell.marks().earlier().isUnread() && configuration.valueCanHide(group)) {
+        return "an earlier value of %s, which could hide it, was announced and never read"
+            .formatted(group.name());
       }
     }
     return null;

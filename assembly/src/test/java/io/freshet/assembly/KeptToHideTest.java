@@ -474,7 +474,8 @@ class KeptToHideTest {
     }
     item.write(Change.Children.some(ID, item.id("credits"), children));
 
-    assertThat(item.stated("credits").fields().get(1))
+    assertThat(item.stated("credits").marks().earlier().writes())
+        .map(write -> write.fields().get(1))
         .isEqualTo(List.of("of 0", "it", "of 2", "of 3"));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Plan;
+import io.freshet.model.config.TableHistory;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -64,6 +65,7 @@ class ConfiguringTest {
 
   @Test
   void ofTwoAtOnceOneWinsAndTheOtherIsTold() {
+    Configuration first = cluster.map().configuration();
     CompletableFuture<Plan> one = cluster.control("n0").admin().apply(SOURCES);
     CompletableFuture<Plan> other =
         cluster.control("n1").admin().apply(YAML + "  b: {fields: {c: long}}");
@@ -71,8 +73,8 @@ class ConfiguringTest {
 
     CompletableFuture<Plan> loser = one.isCompletedExceptionally() ? one : other;
     assertThatThrownBy(() -> world.await(loser)).hasMessageContaining("applied meanwhile");
-    assertThat(cluster.map().configuration())
-        .isEqualTo((one.isCompletedExceptionally() ? other : one).join().next());
+    Configuration winner = (one.isCompletedExceptionally() ? other : one).join().next();
+    assertThat(cluster.map().configuration()).isEqualTo(TableHistory.notedIn(winner, first));
   }
 
   @Test

@@ -33,6 +33,11 @@ public record Cell(
   /** The stamp of the hold that keeps the next item's value from being served with this one. */
   public static final long NEXT_LIFE = 999;
 
+  /**
+   * The stamp of the release by which an operator ends what earlier items have left to hide one.
+   */
+  public static final long EARLIER_ITEMS = 994;
+
   /** The stamp of the hold on a row that a truncation may have ended. An owner's hides its item. */
   public static final long TABLE_IN_DOUBT = 996;
 
@@ -268,6 +273,23 @@ public record Cell(
         + (fields == null
             ? 0
             : ByteWriter.varintBytes(fields.bytes().length) + fields.bytes().length);
+  }
+
+  /**
+   * Whether an encoded cell that has marks has {@link Marks#earlier} writes. It decodes nothing.
+   */
+  static boolean hasEarlierWrites(ByteReader in) {
+    var _ = in.varint();
+    int flags = in.varint32();
+    for (int left = Integer.bitCount(flags & (HAS_VERSION | HAS_OWED)); left > 0; left--) {
+      for (int parts = in.count(); parts > 0; parts--) {
+        var _ = in.varint();
+      }
+    }
+    if ((flags & HAS_PRECEDENCE) != 0) {
+      var _ = in.varint();
+    }
+    return (in.varint32() & Marks.HAS_EARLIER) != 0;
   }
 
   static Cell readFrom(int group, ByteReader in) {

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param passedOver in a group that can hide, the highest announced version below the owed one
  *     whose value has not come
  * @param correctedAt if the value corrects that of a database's event, where the event stood
+ * @param takenOver whether another writer has written the cell since a PostgreSQL source last did
+ * @param earlier the highest writes that the cell does not hold, as far as they can hide its item
  */
 public record Marks(
     @Nullable Version given,
@@ -61,7 +63,9 @@ public record Marks(
     @Nullable Version remnantOf,
     @Nullable Version floorOfLeftDebt,
     @Nullable Version passedOver,
-    @Nullable Place correctedAt) {
+    @Nullable Place correctedAt,
+    boolean takenOver,
+    EarlierWrites earlier) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -124,7 +128,9 @@ public record Marks(
   private static final int HAS_PASSED_OVER = 4194304;
   private static final int HAS_MORE_REPLACED = 8388608;
   private static final int HAS_CORRECTED_AT = 16777216;
-  private static final int KNOWN_FLAGS = 25;
+  private static final int TAKEN_OVER = 33554432;
+  static final int HAS_EARLIER = 67108864;
+  private static final int KNOWN_FLAGS = 27;
 
   /** Where the last event of the value's row stood, which tells a sweep whose row it is. */
   public @Nullable Place rowAt() {
@@ -222,14 +228,31 @@ public record Marks(
     return Objects.equals(unread, passedOver) ? this : with(draft -> draft.passedOver = unread);
   }
 
+  public Marks withTakenOver(boolean is) {
+    return is == takenOver ? this : with(draft -> draft.takenOver = is);
+  }
+
+  public Marks withEarlier(EarlierWrites writes) {
+    return writes.equals(earlier) ? this : with(draft -> draft.earlier = writes);
+  }
+
   /** Only those that outlast the cell's value, and its item. */
   public Marks lasting() {
-    return lastDelete == null && lastCreation == null && replaced.isEmpty() && lineage.isEmpty()
+    return lastDelete == null
+            && lastCreation == null
+            && replaced.isEmpty()
+            && lineage.isEmpty()
+            && !takenOver
+            && earlier.isEmpty()
         ? NONE
-        : NONE.withLineage(lineage)
-            .withLastDelete(lastDelete)
-            .withLastCreation(lastCreation)
-            .withReplaced(replaced);
+        : NONE.with(draft -> {
+          draft.lineage = lineage;
+          draft.lastDelete = lastDelete;
+          draft.lastCreation = lastCreation;
+          draft.replaced = replaced;
+          draft.takenOver = takenOver;
+          draft.earlier = earlier;
+        });
   }
 
   @SuppressWarnings("ReferenceEquality") // Only a short cut.
@@ -262,6 +285,8 @@ public record Marks(
         | (floorOfLeftDebt != null ? HAS_LEFT_DEBT : 0)
         | (passedOver != null ? HAS_PASSED_OVER : 0)
         | (correctedAt != null ? HAS_CORRECTED_AT : 0)
+        | (takenOver ? TAKEN_OVER : 0)
+        | (earlier.isEmpty() ? 0 : HAS_EARLIER)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
 
@@ -317,6 +342,9 @@ public record Marks(
     if (seenAt != 0) {
       out.varint(seenAt);
     }
+    if (!earlier.isEmpty()) {
+      earlier.writeTo(out);
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -369,6 +397,8 @@ public record Marks(
               .toList();
     }
     read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;
+    read.earlier = (flags & HAS_EARLIER) != 0 ? EarlierWrites.readFrom(in) : EarlierWrites.NONE;
+    read.takenOver = (flags & TAKEN_OVER) != 0;
     read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
     read.gone = (flags & GONE) != 0;
@@ -401,6 +431,8 @@ public record Marks(
     draft.floorOfLeftDebt = floorOfLeftDebt;
     draft.passedOver = passedOver;
     draft.correctedAt = correctedAt;
+    draft.takenOver = takenOver;
+    draft.earlier = earlier;
     change.accept(draft);
     return draft.build();
   }
@@ -428,6 +460,8 @@ public record Marks(
     @Nullable Version floorOfLeftDebt;
     @Nullable Version passedOver;
     @Nullable Place correctedAt;
+    boolean takenOver;
+    EarlierWrites earlier = EarlierWrites.NONE;
 
     Marks build() {
       return new Marks(
@@ -452,7 +486,9 @@ public record Marks(
           remnantOf,
           floorOfLeftDebt,
           passedOver,
-          correctedAt);
+          correctedAt,
+          takenOver,
+          earlier);
     }
   }
 }

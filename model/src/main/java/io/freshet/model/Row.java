@@ -156,6 +156,18 @@ public final class Row {
     return cellsFlagged(Cell.HAS_MARKS);
   }
 
+  /** The cells that have {@link Marks#earlier} writes. */
+  public List<Cell> cellsWithEarlierWrites() {
+    List<Cell> cells = new ArrayList<>();
+    for (Cursor at = new Cursor(); at.next(); ) {
+      if ((at.flags() & Cell.HAS_MARKS) != 0
+          && Cell.hasEarlierWrites(new ByteReader(bytes, at.body))) {
+        cells.add(at.cell());
+      }
+    }
+    return cells;
+  }
+
   private List<Cell> cellsFlagged(int flag) {
     List<Cell> cells = new ArrayList<>();
     for (Cursor at = new Cursor(); at.next(); ) {

@@ -25,6 +25,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.LateRules;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Plan;
+import io.freshet.model.config.TableHistory;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -162,12 +163,15 @@ public final class AdminClient implements Admin {
   }
 
   private Delta.Builder configured(Layout layout, Configuration next) {
-    ByteString encoded =
-        (layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next).encode();
+    Configuration present = local.configuration();
+    Configuration noted = layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next;
+    if (layout.level() >= Release.LEVEL_07 && present != null) {
+      noted = TableHistory.notedIn(noted, present);
+    }
+    ByteString encoded = noted.encode();
     if (List.of(encoded, next.encode()).contains(layout.configuration())) {
       return layout.change();
     }
-    Configuration present = local.configuration();
     if (next.version() != (present == null ? 0 : present.version()) + 1) {
       throw new InvalidInputException(
           "another configuration was applied meanwhile; look at the plan again, then apply again");

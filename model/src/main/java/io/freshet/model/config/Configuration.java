@@ -52,10 +52,11 @@ public record Configuration(
   private static final int FORMAT_RESTORING = 4;
   private static final int FORMAT_WITH_NEXT_MODELS = 5;
   private static final int FORMAT_WITH_LATE_RULES = 6;
+  private static final int FORMAT_WITH_TABLES = 7;
   private static final List<Restoring> STEPS = List.of(Restoring.values());
 
   public Configuration {
-    groups = new Groups(groups, schedule);
+    groups = new Groups(groups, schedule, sources.values());
   }
 
   public @Nullable GroupSpec group(String name) {
@@ -91,6 +92,11 @@ public record Configuration(
     return group.lookup() == null ? null : "lookup";
   }
 
+  /** Whether a PostgreSQL source fills the group. */
+  public boolean isFilledByTable(GroupSpec group) {
+    return ((Groups) groups).isFilledByTable(group.id());
+  }
+
   /** Whether Debezium fills the group with no version named, so that no export has its versions. */
   public boolean isOrderedByLog(GroupSpec group) {
     return sources.values().stream()
@@ -123,7 +129,7 @@ public record Configuration(
         .toList();
   }
 
-  private static boolean fills(JsonNode source, GroupSpec group) {
+  static boolean fills(JsonNode source, GroupSpec group) {
     return Stream.concat(Stream.of(source), source.path("tables").valueStream())
         .anyMatch(feed -> group.name().equals(feed.path("group").asString("")));
   }
@@ -561,14 +567,14 @@ public record Configuration(
   public static Configuration decode(ByteString encoded) {
     ByteReader in = new ByteReader(encoded);
     long format = in.varint();
-    if (format < FORMAT || format > FORMAT_WITH_LATE_RULES) {
+    if (format < FORMAT || format > FORMAT_WITH_TABLES) {
       throw new IllegalStateException(
           "the stored configuration has format "
               + format
               + ", but this release reads "
               + FORMAT
               + " to "
-              + FORMAT_WITH_LATE_RULES);
+              + FORMAT_WITH_TABLES);
     }
     long epoch = format == FORMAT ? 0 : in.varint();
     return readFrom(
@@ -591,6 +597,9 @@ public record Configuration(
   }
 
   private int lowestFormat() {
+    if (!indexing.tables().equals(TableHistory.UNKNOWN)) {
+      return FORMAT_WITH_TABLES;
+    }
     if (indexes().stream().anyMatch(named -> !named.indexing.ruledLate().isEmpty())) {
       return FORMAT_WITH_LATE_RULES;
     }
@@ -608,7 +617,8 @@ public record Configuration(
     String served = format >= FORMAT_WITH_NEXT_MODELS ? in.string() : "";
     Configuration read =
         ConfigurationReader.read(version, yaml, served.isEmpty() ? yaml : served, new Ids(in));
-    Indexing indexing = Indexing.readFrom(in, format >= FORMAT_WITH_LATE_RULES);
+    Indexing indexing =
+        Indexing.readFrom(in, format >= FORMAT_WITH_LATE_RULES, format >= FORMAT_WITH_TABLES);
     Transition transition =
         Transition.readFrom(in, nested -> readFrom(nested, format, epoch, restoring));
     return read.at(read.version, indexing, transition, epoch, restoring);
@@ -620,7 +630,7 @@ public record Configuration(
       out.string(servedYaml.equals(yaml) ? "" : servedYaml);
     }
     new Ids(this).writeTo(out);
-    indexing.writeTo(out, format >= FORMAT_WITH_LATE_RULES);
+    indexing.writeTo(out, format >= FORMAT_WITH_LATE_RULES, format >= FORMAT_WITH_TABLES);
     transition.writeTo(out, nested -> nested.writeTo(out, format));
   }
 

@@ -16,8 +16,12 @@ import java.util.stream.Stream;
  * @param ruledLate the groups that {@link LateRules} has noted
  */
 public record Indexing(
-    long index, Set<Integer> retyped, Set<Integer> reshaped, Set<Integer> ruledLate) {
-  static final Indexing FIRST = new Indexing(0, Set.of(), Set.of(), Set.of());
+    long index,
+    Set<Integer> retyped,
+    Set<Integer> reshaped,
+    Set<Integer> ruledLate,
+    TableHistory tables) {
+  static final Indexing FIRST = new Indexing(0, Set.of(), Set.of(), Set.of(), TableHistory.UNKNOWN);
 
   /** The indexing of a new index, for a configuration that follows {@code before}. */
   static Indexing rebuilt(Configuration before, Configuration after) {
@@ -36,28 +40,47 @@ public record Indexing(
       }
     }
     return new Indexing(
-        after.version(), Set.copyOf(retyped), Set.copyOf(reshaped), before.indexing().ruledLate());
+        after.version(),
+        Set.copyOf(retyped),
+        Set.copyOf(reshaped),
+        before.indexing().ruledLate(),
+        before.indexing().tables());
   }
 
   Indexing withRuledLate(Set<Integer> groups) {
-    return new Indexing(index, retyped, reshaped, Set.copyOf(groups));
+    return new Indexing(index, retyped, reshaped, Set.copyOf(groups), tables);
   }
 
-  static Indexing readFrom(ByteReader in, boolean withLateRules) {
+  Indexing withTables(TableHistory other) {
+    return new Indexing(index, retyped, reshaped, ruledLate, other);
+  }
+
+  static Indexing readFrom(ByteReader in, boolean withLateRules, boolean withTables) {
     return new Indexing(
-        in.varint(), readGroups(in), readGroups(in), withLateRules ? readGroups(in) : Set.of());
+        in.varint(),
+        readGroups(in),
+        readGroups(in),
+        withLateRules ? readGroups(in) : Set.of(),
+        withTables ? TableHistory.readFrom(in) : TableHistory.UNKNOWN);
   }
 
-  void writeTo(ByteWriter out, boolean withLateRules) {
+  void writeTo(ByteWriter out, boolean withLateRules, boolean withTables) {
     out.varint(index);
     for (Set<Integer> groups :
         withLateRules ? List.of(retyped, reshaped, ruledLate) : List.of(retyped, reshaped)) {
-      out.varint(groups.size());
-      new TreeSet<>(groups).forEach(out::varint);
+      writeGroups(out, groups);
+    }
+    if (withTables) {
+      tables.writeTo(out);
     }
   }
 
-  private static Set<Integer> readGroups(ByteReader in) {
+  static void writeGroups(ByteWriter out, Set<Integer> groups) {
+    out.varint(groups.size());
+    new TreeSet<>(groups).forEach(out::varint);
+  }
+
+  static Set<Integer> readGroups(ByteReader in) {
     return Set.copyOf(Stream.generate(in::varint32).limit(in.varint32()).toList());
   }
 }

@@ -57,7 +57,11 @@ public record Transition(
         present.at(
             version,
             new Indexing(
-                present.index(), next.retyped(), next.reshaped(), present.indexing().ruledLate()),
+                present.index(),
+                next.retyped(),
+                next.reshaped(),
+                present.indexing().ruledLate(),
+                next.tables()),
             NONE);
     return target.at(version, next, new Transition(old, wayBack(present, target), ""));
   }

@@ -114,7 +114,9 @@ final class EarlierCellLines {
             null,
             null,
             null,
-            null);
+            null,
+            false,
+            Marks.NONE.earlier());
     Cell cell =
         new Cell(
             group.id(),

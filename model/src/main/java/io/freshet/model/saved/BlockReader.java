@@ -102,6 +102,16 @@ public final class BlockReader {
     if (!marks.inherited().isEmpty()) {
       marks = marks.withInherited(renumber(marks.inherited()));
     }
+    if (!marks.earlier().isEmpty()) {
+      marks =
+          marks.withEarlier(
+              marks
+                  .earlier()
+                  .withFields(fields -> {
+                    saved.requireNamed(fields);
+                    return saved.renumber(fields, group);
+                  }));
+    }
     if (!saved.hasTheIdsOf(group)) {
       marks =
           marks.withReplaced(marks.replaced().stream().map(Marks.Replaced::renumbered).toList());

@@ -12,6 +12,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one block. */
 public final class BlockWriter {
@@ -51,7 +52,17 @@ public final class BlockWriter {
     }
     Fields value = cell.fields() == null ? null : asConfigured(group, cell.fields());
     Cell unnumbered =
-        new Cell(cell.group(), 0, cell.version(), cell.owed(), cell.bulk(), 0, value, cell.marks());
+        new Cell(
+            cell.group(),
+            0,
+            cell.version(),
+            cell.owed(),
+            cell.bulk(),
+            0,
+            value,
+            cell.marks()
+                .withEarlier(
+                    cell.marks().earlier().withFields(fields -> onlyConfigured(group, fields))));
     out.sized(Row.EMPTY.with(unnumbered).bytes());
     cells++;
     return this;
@@ -62,6 +73,13 @@ public final class BlockWriter {
     return group.many()
         ? ChildList.edit(group, value, fields -> fields)
         : Conversions.asConfigured(configuration, group, value);
+  }
+
+  private static Fields onlyConfigured(GroupSpec group, Fields fields) {
+    @Nullable Object[] values = new Object[group.fieldSlots()];
+    Fields converted = Conversions.convert(group, fields);
+    group.fields().forEach(field -> values[field.id()] = converted.get(field.id()));
+    return Fields.of(values);
   }
 
   public int cells() {

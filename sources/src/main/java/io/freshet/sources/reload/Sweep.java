@@ -136,11 +136,11 @@ public record Sweep(
     Map<ItemId, Cell> gone = new LinkedHashMap<>();
     for (Map.Entry<ItemId, Row> row : rows.entrySet()) {
       // A tombstone may keep another group's row for the id's next item.
-      if (row.getValue().isDeleted() && (owns() || row.getValue().cell(group.id()).isRemnant())) {
+      Cell cell = row.getValue().cell(group.id());
+      if (row.getValue().isDeleted() && (owns() || cell.isRemnant() || cell.hasLeftDebt())) {
         continue;
       }
       ItemId id = row.getKey();
-      Cell cell = row.getValue().cell(group.id());
       if (cell.owed() != null || Context.claimsRow(group, owns(), cell)) {
         Verdict verdict = evidence.judge(id, cell, shard);
         verdicts.add(verdict);

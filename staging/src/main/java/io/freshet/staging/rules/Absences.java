@@ -287,7 +287,7 @@ record Absences(Step step, Cell cell) {
   }
 
   private @Nullable Version lastValue() {
-    return cell.marks().gone() || wasNotFound() ? cell.marks().streamed() : cell.sourceVersion();
+    return isGoneForGood() || wasNotFound() ? cell.marks().streamed() : cell.sourceVersion();
   }
 
   /** The version of its source's last value, if a later 404 has only passed it; else null. */
@@ -298,9 +298,20 @@ record Absences(Step step, Cell cell) {
   /** Such a withdrawal notes the version of the last value, unless an earlier release made it. */
   private boolean wasNotFound() {
     return cell.isWithdrawn()
-        && !cell.marks().gone()
+        && !isGoneForGood()
         && !cell.isRemnant()
         && new SourceRules(step, cell).notesUnread();
+  }
+
+  /** A parent's removal notes its last value. Any other removal is itself a last value. */
+  private boolean isGoneForGood() {
+    return cell.marks().gone()
+        && (!step.edition().isSince07() || step.groupOf(cell).link() != null);
+  }
+
+  /** Whether a takedown below the cell's 404 may yet come. A floor would keep that out. */
+  boolean mayHaveSkippedATakedown() {
+    return step.edition().isSince07() && wasNotFound();
   }
 
   /** Whether a value that lost to a parent's removal, or to a 404, is the last before it. */

@@ -90,6 +90,13 @@ public final class ChildRules {
     return cell.marks().streamed();
   }
 
+  /** A connector's children have no lives, but belong to whichever item has their id. */
+  static boolean areOfConnector(Step step, GroupSpec group, Change change) {
+    return group.many()
+        && step.configuration().connectorOf(group) != null
+        && !(change instanceof Change.RestoreCell);
+  }
+
   static boolean mayHide(GroupSpec group, Child child) {
     return child.state() == Child.State.OWED ? group.hasHideWhen() : group.hides(child.fields());
   }

@@ -3,6 +3,7 @@ package io.freshet.staging.rules;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
+import io.freshet.model.Change;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
@@ -15,7 +16,18 @@ import io.freshet.staging.rules.WriteRules.Decision;
 final class Dependents {
   private Dependents() {}
 
-  static Decision following(Step step, int input, Decision decision) {
+  /** The decision, with all that it means for derived and linked groups. */
+  static Decision all(Step step, Change change, Decision decided) {
+    return all(step, change.group(), Parents.isParent(change.id()), decided);
+  }
+
+  static Decision all(Step step, int group, boolean isParent, Decision decided) {
+    Decision decision = following(step, group, decided);
+    return new Models(step)
+        .following(isParent ? decision : new SeveralInputs(step).following(decision));
+  }
+
+  private static Decision following(Step step, int input, Decision decision) {
     Row row = decision.row();
     if (!step.isSince04() || row == null || row.isDeleted()) {
       return decision;

@@ -39,11 +39,13 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
       return decision;
     }
     boolean isSince06 = step.edition().isSince06();
-    if (isSince06 && cell.isWithdrawn()) {
+    Version lastValue =
+        step.edition().isSince07() ? new Absences(step, cell).lastValueBeforeNotFound() : null;
+    if (isSince06 && cell.isWithdrawn() && lastValue == null) {
       return decision;
     }
     Life life = isSince06 ? cell.namedLife() : cell.life();
-    Version version = requireNonNull(cell.sourceVersion());
+    Version version = lastValue != null ? lastValue : requireNonNull(cell.sourceVersion());
     List<LastWrite> left =
         isSince06 && step.groupOf(cell).many()
             ? new EndedChildren(step, cell, life).unpassed(cell.marks().lineage().ended())
@@ -154,7 +156,10 @@ record EndedLives(Step step, Cell cell, @Nullable Life written) {
 
   /** A floor may carry the stamp of a hold, which is no part of what the source said. */
   private @Nullable Version stated() {
-    Version stated = cell.statedVersion();
+    // A 404 passes no takedown.
+    Version last =
+        step.edition().isSince07() ? new Absences(step, cell).lastValueBeforeNotFound() : null;
+    Version stated = last != null ? last : cell.statedVersion();
     return stated == null || !Tombstones.isJustAbove(stated)
         ? stated
         : stated.withPart(VersionJson.MAX_SOURCE_PARTS, 0);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
 import io.freshet.model.ChildList;
+import io.freshet.model.EarlierWrites;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -71,10 +72,26 @@ public final class Erasures {
   public Row erased(ItemId id) {
     Row row = step.row();
     for (Cell cell : step.row().cells()) {
-      Cell left = cell.version() == null ? cell : erased(id, cell);
+      Cell left = withoutNeedlessWrites(cell.version() == null ? cell : erased(id, cell));
       row = left.equals(cell) ? row : row.with(left);
     }
     return row;
+  }
+
+  /**
+   * Of earlier items' writes only versions stay, and what may bind the id's present or next item.
+   */
+  private Cell withoutNeedlessWrites(Cell cell) {
+    EarlierWrites stored = cell.marks().earlier();
+    if (stored.isEmpty()) {
+      return cell;
+    }
+    Set<Integer> hiding = hidingFields(cell.group());
+    EarlierWrites cut = stored.withFields(fields -> FieldEdits.only(fields, hiding));
+    EarlierWrites left = Binding.withoutNeedlessChildren(cut);
+    return left.equals(stored)
+        ? cell
+        : new SourceRules(step, cell).touched().withMarks(cell.marks().withEarlier(left));
   }
 
   private Cell erased(ItemId id, Cell cell) {

@@ -43,6 +43,12 @@ public final class FieldEdits {
     return Fields.of(values);
   }
 
+  static Fields without(Fields stored, IntPredicate isDropped) {
+    @Nullable Object[] values = stored.toArray(0);
+    Arrays.setAll(values, field -> isDropped.test(field) ? null : values[field]);
+    return Fields.of(values);
+  }
+
   private interface Edit {
     @Nullable Object apply(@Nullable Object held, Object given);
   }

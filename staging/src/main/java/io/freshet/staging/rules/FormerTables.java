@@ -1,88 +1,87 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Marks;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.staging.rules.WriteRules.Decision;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import io.freshet.model.config.TableHistory;
 
 /**
  * The PostgreSQL connector numbers its changes above all that a group held before. Once it fills
- * the group no more, the next writer could never pass those versions, so they count as the lowest.
+ * the group no more, the next writer could never pass those versions, so that writer's first change
+ * of each cell counts them as the lowest. The {@link TableHistory} says which groups that concerns,
+ * and a mark on the cell says that it has been done.
+ *
+ * <p>Where that history is not known, a version that looks like the connector's proves nothing. A
+ * write that would lose to one is then refused, so that an operator decides.
  */
 record FormerTables(Step step, GroupSpec group) {
-  /** PostgreSQL's log begins with its second segment, and no segment is smaller than this. */
-  private static final long FIRST_POSITION = 1 << 20;
-
-  private static final String POSTGRES = "postgres";
-
-  Decision decide(Change change, Function<Step, Decision> rules) {
-    if (!(change.stated() instanceof Change.Versioned sent) || sent instanceof Change.Withhold) {
-      return rules.apply(step);
+  /**
+   * The step, with a stored version that the change's can be compared with.
+   *
+   * @throws InvalidInputException if nothing shows which of the two is the newer
+   */
+  Step comparable(Change change) {
+    Cell cell = step.row().cell(group.id());
+    if (step.byTable() || step.configuration().isFilledByTable(group)) {
+      return cell.marks().takenOver() ? step.on(marked(step.row(), false)) : step;
     }
-    Version held = VersionUnits.highestIn(step, group);
-    if (!isOfTheConnector(held)
-        || sent.version().isAfter(held)
-        || (mayBeNumberedAlike(sent.version())
-            && !(change.lifeless() instanceof Change.Placed && hasJustLeftPostgres()))
-        || !hasLeftPostgres(change)) {
-      return rules.apply(step);
+    if (cell.marks().takenOver()
+        || !(change.stated() instanceof Change.Versioned sent)
+        || sent instanceof Change.Withhold) {
+      return step;
     }
-    return step.bulk() && !isOfAnEvent(change)
-        ? Decision.invalid(
-            "the stored version %s is from a PostgreSQL source, so nothing shows that this row is newer; write it live, or at a higher version"
-                .formatted(held))
-        : rules.apply(step.on(recounted(change)));
-  }
-
-  private Row recounted(Change change) {
-    Recount recount = new Recount(step, group, FormerTables::lowered);
-    return (group.many() && !change.id().isApart()) ? recount.rowWithChildren() : recount.row();
-  }
-
-  /** A topic's child reaches its item as a copy of its own row, which has kept the place. */
-  private boolean isOfAnEvent(Change change) {
-    return change.lifeless() instanceof Change.Placed
-        || (group.many() && "kafka".equals(step.configuration().connectorOf(group)));
-  }
-
-  /** Debezium's log orders its own events, and a topic's value has a place. */
-  private boolean hasLeftPostgres(Change change) {
-    Marks marks = step.row().cell(group.id()).marks();
-    if (marks.valueAt() != null
-        || (step.row().isDeleted() && marks.lineage().isLogged())
-        || VersionUnits.isByPosition(change)) {
-      return false;
+    if (TableHistory.of(step.configuration()).groups().contains(group.id())) {
+      return takenOver(change, sent.version());
     }
-    String connector = step.configuration().connectorOf(group);
-    return connector != null ? !connector.equals(POSTGRES) : hasJustLeftPostgres();
+    if (sent instanceof Change.Correct || !isInDoubt(change, sent.version())) {
+      return step;
+    }
+    if (new TableVersions(step, group).hasJustLeftPostgres()
+        || change.unplaced() instanceof Change.Replay) {
+      return takenOver(change, sent.version());
+    }
+    throw new InvalidInputException(
+        "the stored version %s may be from a PostgreSQL source that filled this group before an upgrade or a restore, so version %s has no order with it; if this write is the newer, replay its dead letter, or send it as a correction with replaces=any"
+            .formatted(VersionUnits.highestIn(step, group), sent.version()));
   }
 
-  private boolean hasJustLeftPostgres() {
-    Configuration previous = step.configuration().transition().previous();
-    return previous != null && POSTGRES.equals(previous.connectorOf(group));
+  /** The hold of an event that was refused so must not lose to the version that is in doubt. */
+  Change holding(Change change) {
+    if (!(change.stated() instanceof Change.Withhold hold)
+        || step.row().cell(group.id()).marks().takenOver()
+        || !isInDoubt(change, hold.version())) {
+      return change;
+    }
+    Version held = requireNonNull(VersionUnits.highestIn(step, group));
+    return change.around(new Change.Withhold(hold.id(), hold.group(), held, hold.stamp()));
   }
 
-  /** Its versions are an epoch, a position in the log, and an ordinal. */
-  private static boolean isOfTheConnector(@Nullable Version version) {
-    return version != null && version.size() >= 3 && version.part(1) >= FIRST_POSITION;
+  private boolean isInDoubt(Change change, Version sent) {
+    TableHistory history = TableHistory.of(step.configuration());
+    return (!history.isWhole() || history.groups().contains(group.id()))
+        && new TableVersions(step, group).mayBeLeftByTable(change, sent);
   }
 
-  /** A writer whose own versions have such parts may have written the stored one. */
-  private static boolean mayBeNumberedAlike(Version sent) {
-    return sent.part(1) >= FIRST_POSITION
-        || sent.part(2) != 0
-        || sent.size() == 3
-        || sent.size() == 4
-        // A delete near the start of a file of MySQL's log.
-        || (sent.size() > 4 && sent.part(1) != 0);
+  private Step takenOver(Change change, Version sent) {
+    TableVersions versions = new TableVersions(step, group);
+    String refusal = versions.whyUnordered(change, sent);
+    if (refusal != null) {
+      throw new InvalidInputException(refusal);
+    }
+    // Debezium's log orders its own events against any stored version.
+    return step.on(
+        marked(
+            VersionUnits.isByPosition(change) ? step.row() : versions.withLoweredVersions(change),
+            true));
   }
 
-  private static Version lowered(Version version) {
-    return isOfTheConnector(version) ? Version.of(0) : version;
+  private Row marked(Row row, boolean isTakenOver) {
+    Cell cell = row.cell(group.id());
+    return row.with(cell.withMarks(cell.marks().withTakenOver(isTakenOver)));
   }
 }

@@ -123,6 +123,11 @@ public final class Hiding {
     }
     GroupSpec now = step.configuration().group(dependent.id());
     Cell cell = step.row().cell(dependent.id());
+    if (now != null
+        && Objects.equals(now.link(), dependent.link())
+        && hasNoSecondParent(step, now)) {
+      return false;
+    }
     if (now == null
         || !Objects.equals(now.link(), dependent.link())
         || (!isSince06 && !Objects.equals(now.derive(), dependent.derive()))
@@ -133,6 +138,16 @@ public final class Hiding {
     }
     Fields value = Conversions.convert(dependent, cell.valueOrEmpty(step.largeValues()));
     return isSince06 ? rules.hidesEver(dependent, value) : dependent.hides(value);
+  }
+
+  /** A second hop has no cell if its first parent has been read, and names no other. */
+  private static boolean hasNoSecondParent(Step step, GroupSpec dependent) {
+    GroupSpec first = step.configuration().firstHopOf(dependent);
+    return step.edition().isSince07()
+        && first != null
+        && step.row().cell(first.id()).version() != null
+        && !isUnsettled(step.configuration(), step.row(), dependent)
+        && Parents.of(step.row(), dependent, step.largeValues()) == null;
   }
 
   private static boolean isUnsettled(Configuration configuration, Row row, GroupSpec dependent) {

@@ -90,7 +90,7 @@ public final class Holds {
     Decision decision =
         stamp != 0 && ties(replay.change())
             ? winningTie(lifted, (Change.Valued) replay.change())
-            : new WriteRules(lifted).decideInOneLife(replay.change());
+            : new OneLife(lifted).decide(replay.change());
     boolean othersHold = stamp != 0 && stamp != replay.stamp();
     if (decision.outcome().isFailure() || (decision.row() == null && (stamp == 0 || othersHold))) {
       return decision;
@@ -121,8 +121,8 @@ public final class Holds {
     Version version = value.version();
     return value instanceof Change.Remove remove
         ? new Absences(lifted, lifted.row().cell(value.group())).remove(remove, true)
-        : new WriteRules(lifted)
-            .decideInOneLife(
+        : new OneLife(lifted)
+            .decide(
                 new Change.Correct(
                     value.id(),
                     value.group(),

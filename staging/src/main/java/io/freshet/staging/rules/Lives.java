@@ -78,7 +78,7 @@ record Lives(Step step) {
         return begin(change, named);
       }
     }
-    Decision decision = withinOneLife(change);
+    Decision decision = new Lives(withoutEarlierFloor(named)).withinOneLife(change);
     Row row = rowAfter(decision);
     if (named != null && !named.equals(life) && row.isDeleted() && !step.row().isDeleted()) {
       // Only the delete's life shows which values are a later item's, and so outlast it.
@@ -91,6 +91,22 @@ record Lives(Step step) {
     return named != null && !named.equals(life) && isPresent(change, decision)
         ? inLife(named, decision)
         : decision;
+  }
+
+  /**
+   * An item that has only been announced has an earlier life's floor, which its own rows ignore.
+   */
+  private Step withoutEarlierFloor(@Nullable Life named) {
+    Cell owner = owner();
+    if (!step.edition().isSince07()
+        || owner.version() != null
+        || named == null
+        || !named.equals(life())
+        || step.row().isDeleted()) {
+      return step;
+    }
+    return step.on(
+        step.row().with(owner.withMarks(owner.marks().withVersions(null, owner.marks().shown()))));
   }
 
   /**
@@ -289,6 +305,7 @@ record Lives(Step step) {
     }
     return group == null
         || isOwed
+        || new Absences(step, cell).mayHaveSkippedATakedown()
         || hides(cell)
         || (!step.edition().isSince06() && (!group.hasHideWhen() || step.hidAtLastChange(cell)));
   }
@@ -322,7 +339,7 @@ record Lives(Step step) {
   }
 
   Decision withinOneLife(Change change) {
-    return EndedLives.afterWrite(step, change.group(), new WriteRules(step).decideInPlace(change));
+    return EndedLives.afterWrite(step, change.group(), new OneLife(step).decideInPlace(change));
   }
 
   /** Whether the owner's cell is now at the change's version. */

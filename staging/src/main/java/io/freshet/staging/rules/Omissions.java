@@ -1,5 +1,7 @@
 package io.freshet.staging.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -34,14 +36,13 @@ final class Omissions {
     before = step.row().cell(group.id());
   }
 
+  static boolean areIn(Change change) {
+    return change.stated() instanceof Change.Valued value && value.fields().unstated() != null;
+  }
+
   static Decision decide(Step step, Change change, Function<Change, Decision> rules) {
-    if (!(change.stated() instanceof Change.Valued value)) {
-      return rules.apply(change);
-    }
-    Unstated unstated = value.fields().unstated();
-    if (unstated == null) {
-      return rules.apply(change);
-    }
+    Change.Valued value = (Change.Valued) change.stated();
+    Unstated unstated = requireNonNull(value.fields().unstated());
     Decision decision = rules.apply(change.around(withoutNote(value)));
     GroupSpec group = step.configuration().group(change.group());
     Row after = decision.row();
@@ -81,7 +82,8 @@ final class Omissions {
 
   private boolean hasAnotherValue(Cell after) {
     return !Objects.equals(before.version(), after.version())
-        || (before.owed() != null && after.owed() == null);
+        || (before.owed() != null && after.owed() == null)
+        || !before.marks().earlier().binding().equals(after.marks().earlier().binding());
   }
 
   /** The owner's value ends with its item, so the next item's lifts nothing. */
@@ -107,7 +109,8 @@ final class Omissions {
 
   /** Whether the stored value hides the item by this field, now or later, and the new one not. */
   private boolean lifts(int field, Fields sent, long nowMillis) {
-    Fields was = FieldEdits.only(step.valueOf(before), Set.of(field));
+    Fields held = FieldEdits.patch(before.marks().earlier().binding(), step.valueOf(before));
+    Fields was = FieldEdits.only(held, Set.of(field));
     Fields is = FieldEdits.only(sent, Set.of(field));
     if (was.equals(is) || was.equals(Fields.EMPTY)) {
       return false;

@@ -3,7 +3,9 @@ package io.freshet.staging.rules;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
+import io.freshet.model.EarlierWrites;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -59,13 +61,21 @@ public final class Parents {
     return (parent.utf8()[1] & 0xFF) << 8 | (parent.utf8()[2] & 0xFF);
   }
 
-  /** The parent that a row names for a linked group, or null. Of a list, the first entry counts. */
+  /**
+   * The parent that a row names for a linked group, or null. Of a list, the first entry counts. An
+   * earlier item's link counts while it binds.
+   */
   public static @Nullable ItemId of(Row row, GroupSpec linked, IntFunction<Fields> largeValues) {
     if (row.isDeleted()) {
       return null;
     }
     FieldRef link = requireNonNull(linked.link());
-    return namedBy(row.cell(link.group()).valueOrEmpty(largeValues).get(link.field()), linked);
+    Cell cell = row.cell(link.group());
+    ItemId own = namedBy(cell.valueOrEmpty(largeValues).get(link.field()), linked);
+    EarlierWrites earlier = cell.marks().earlier();
+    return own != null || earlier.isEmpty()
+        ? own
+        : namedBy(earlier.binding().get(link.field()), linked);
   }
 
   /** The same for the value of the link's field. */

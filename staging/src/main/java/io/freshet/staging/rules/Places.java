@@ -188,7 +188,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
               when deletedAt == null && place.isBefore(cell.marks().valueAt()) ->
               step.conflict(
                   cell, "the item has been written since this delete, which names no version");
-          case Change.DeleteLatest _ -> withFloors(new WriteRules(step).decideByVersions(stated));
+          case Change.DeleteLatest _ -> withFloors(new OneLife(step).decideByVersions(stated));
           case Change.Delete delete -> delete(delete, cell);
           case Change.Withdraw withdraw when endsItsOwnEvent(withdraw, cell) ->
               decide(
@@ -205,7 +205,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
           case Change.Valued value when confirms(value, cell) -> confirmed(value, cell);
           case Change.Valued value when startsAgain(change, value, cell) ->
               startAgain(change, value, cell);
-          default -> remembering(stated, new WriteRules(step).decideInOneLife(change));
+          default -> remembering(stated, new OneLife(step).decide(change));
         };
     boolean mayBeAheadOfADelete =
         isCreation(stated)
@@ -365,8 +365,8 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
         new Change.Correct(
             value.id(), value.group(), value.version(), value.fields(), step.sequence() - 1, null);
     Decision decision =
-        new WriteRules(step)
-            .decideInOneLife(
+        new OneLife(step)
+            .decide(
                 change instanceof Change.Replay replay
                     ? new Change.Replay(correct, replay.stamp())
                     : correct);
@@ -441,14 +441,14 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
    * known.
    */
   private Decision payTruncatedDebt(Change replay, Cell cell) {
-    Decision paid = new WriteRules(step).decideInOneLife(replay);
+    Decision paid = new OneLife(step).decide(replay);
     if (paid.row() == null) {
       return paid;
     }
     Version examined = paid.row().cell(cell.group()).version();
     Decision withdrawn =
-        new WriteRules(step.on(paid.row()))
-            .decideInOneLife(new Change.Withdraw(replay.id(), cell.group(), examined, null));
+        new OneLife(step.on(paid.row()))
+            .decide(new Change.Withdraw(replay.id(), cell.group(), examined, null));
     return withdrawn.row() == null ? paid : withdrawn;
   }
 
@@ -470,8 +470,7 @@ record Places(Step step, Change.Place place, @Nullable LogOrder order) {
         !step.row().isDeleted() && delete.version().equals(new SourceRules(step, owner).stated());
     Version version = namesStored ? Tombstones.justAbove(delete.version()) : delete.version();
     Decision decision =
-        new WriteRules(step)
-            .decideInOneLife(new Change.Delete(delete.id(), delete.group(), version));
+        new OneLife(step).decide(new Change.Delete(delete.id(), delete.group(), version));
     Row row = decision.row() != null ? decision.row() : step.row();
     Version before = step.row().deletedAt();
     // A copy does not move the delete past the letters that came between the two.

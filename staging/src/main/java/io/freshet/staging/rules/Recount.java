@@ -68,6 +68,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
             Objects.equals(stated, cell.version()) ? marks.given() : stated,
             debtFalls ? cell.highestShown() : marks.shown())
         .withPassedOver(counted(marks.passedOver()))
+        .withEarlier(marks.earlier().withVersions(counting))
         .withRemnantOf(counted(marks.remnantOf()))
         .withFloorOfLeftDebt(counted(marks.floorOfLeftDebt()))
         .withStreamed(counted(marks.streamed()), marks.streamedDelete())

@@ -5,6 +5,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.wire.Batch;
 import io.freshet.staging.wire.SentFields;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,19 @@ public final class SenderFields {
       KnownFields known = group.knownFields();
       batch.putSentFields(
           groupId,
-          SentFields.newBuilder().setWidth(known.width()).addAllGaps(known.gaps()).build());
+          SentFields.newBuilder()
+              .setWidth(known.width())
+              .addAllGaps(known.gaps())
+              .setByTable(configuration.isFilledByTable(group))
+              .build());
     }
+  }
+
+  /** The ids of the groups that a PostgreSQL source filled, as far as the batch's sender knew. */
+  public static BitSet byTables(Batch batch) {
+    BitSet groups = new BitSet();
+    batch.getSentFieldsMap().forEach((group, fields) -> groups.set(group, fields.getByTable()));
+    return groups;
   }
 
   /** What the batch says, at each group's id. */

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the one that the change takes if it applies
  * @param sender the fields of the change's group that its sender knew; null for the configured ones
  * @param place that of the change's event; null if it has none
+ * @param byTable whether its sender had a PostgreSQL source fill the group, as this shard may no
+ *     longer have
  */
 record Step(
     Configuration configuration,
@@ -44,7 +46,8 @@ record Step(
     long sequence,
     Edition edition,
     @Nullable KnownFields sender,
-    Change.@Nullable Place place) {
+    Change.@Nullable Place place,
+    boolean byTable) {
 
   Step(
       Configuration configuration,
@@ -54,31 +57,47 @@ record Step(
       long sequence,
       Edition edition,
       @Nullable KnownFields sender) {
-    this(configuration, row, largeValues, bulk, bulk, sequence, edition, sender, null);
+    this(configuration, row, largeValues, bulk, bulk, sequence, edition, sender, null, false);
   }
 
   /** The same step, on a row that it has begun to change. */
   Step on(Row changed) {
     return new Step(
-        configuration, changed, largeValues, bulk, bulkWork, sequence, edition, sender, place);
+        configuration,
+        changed,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        sender,
+        place,
+        byTable);
   }
 
   Step under(Configuration other) {
-    return new Step(other, row, largeValues, bulk, bulkWork, sequence, edition, sender, place);
+    return new Step(
+        other, row, largeValues, bulk, bulkWork, sequence, edition, sender, place, byTable);
   }
 
   Step sentWith(@Nullable KnownFields known) {
     return new Step(
-        configuration, row, largeValues, bulk, bulkWork, sequence, edition, known, place);
+        configuration, row, largeValues, bulk, bulkWork, sequence, edition, known, place, byTable);
+  }
+
+  Step fromTable() {
+    return new Step(
+        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, place, true);
   }
 
   Step at(Change.Place event) {
     return new Step(
-        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, event);
+        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, event, byTable);
   }
 
   Step asBulkWork(boolean is) {
-    return new Step(configuration, row, largeValues, bulk, is, sequence, edition, sender, place);
+    return new Step(
+        configuration, row, largeValues, bulk, is, sequence, edition, sender, place, byTable);
   }
 
   boolean keepsMarks() {

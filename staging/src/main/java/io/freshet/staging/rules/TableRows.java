@@ -32,6 +32,7 @@ public final class TableRows {
     Row decided = decision.row();
     if (decided == null
         || decided.isDeleted()
+        || (step.edition().isSince07() && decision.touched().size() == 1)
         || change.group() != step.configuration().owner()
         || change instanceof Change.RestoreCell) {
       return decision;
@@ -42,7 +43,7 @@ public final class TableRows {
       GroupSpec group = step.configuration().group(cell.group());
       if (heard != null
           && group != null
-          && cell.owed() == null
+          && (cell.owed() == null || (step.edition().isSince07() && cell.hasLeftDebt()))
           && (cell.version() == null || cell.isRemnant() || mayBeErased(step, cell))
           && step.configuration().outlivesItemsInItsTable(group)) {
         Change asking = new Change.Announce(change.id(), group.id(), askingAfter(heard));

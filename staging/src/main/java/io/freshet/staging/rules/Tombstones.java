@@ -199,7 +199,8 @@ record Tombstones(Step step) {
   }
 
   /** An export from before this step is of the old item, so the cell takes precedence over it. */
-  Cell floor(Cell cell) {
+  Cell floor(Cell ended) {
+    Cell cell = step.edition().isSince07() ? EarlierItems.ownPart(ended) : ended;
     Version source = Version.max(new SourceRules(step, cell).bar(), cell.owed());
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
     if (cell.group() != step.configuration().owner()) {

@@ -11,7 +11,6 @@ import io.freshet.model.VersionUnit;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,23 +18,31 @@ import org.jspecify.annotations.Nullable;
  * refused. Once an operator has stated a group's unit, each cell is converted at its next change.
  */
 record VersionUnits(Step step, GroupSpec group) {
-  Decision decide(Change change, BiFunction<Step, Change, Decision> rules) {
+  /** The same, on a row whose cell counts as the group does. */
+  VersionUnits counting() {
     return group.isConverted()
         ? new VersionUnits(step.on(new Recount(step, group, group::counted).row()), group)
-            .unmixed(converted(change), rules)
-        : unmixed(change, rules);
+        : this;
   }
 
-  private Decision unmixed(Change change, BiFunction<Step, Change, Decision> rules) {
-    Life life = step.row().cell(step.configuration().owner()).namedLife();
+  Change counted(Change change) {
+    return group.isConverted() ? converted(change) : change;
+  }
+
+  /** Null unless the change names a life in another unit than its item's. */
+  @Nullable Decision refusalOfLife(Change change) {
     Life named = change.life();
-    if (named != null && life != null && VersionUnit.mixedIn(named.start(), life.start()) != null) {
-      return Decision.invalid(
-          VersionUnit.MIXED
-              + "the item's life is %s, so give the life %s in the same unit"
-                  .formatted(life.start(), named.start()));
-    }
-    Decision decision = rules.apply(step, change);
+    Life life = named == null ? null : step.row().cell(step.configuration().owner()).namedLife();
+    return named != null && life != null && VersionUnit.mixedIn(named.start(), life.start()) != null
+        ? Decision.invalid(
+            VersionUnit.MIXED
+                + "the item's life is %s, so give the life %s in the same unit"
+                    .formatted(life.start(), named.start()))
+        : null;
+  }
+
+  /** The decision, or a refusal if it has compared versions in two units. */
+  Decision unlessMixed(Change change, Decision decision) {
     if (!(change.stated() instanceof Change.Versioned sent)
         || sent instanceof Change.Withhold
         || group.derive() != null) {

@@ -20,6 +20,7 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -49,6 +50,7 @@ final class BatchApplier {
   private final long now;
   private final LinesBeforeCreations named;
   private final @Nullable KnownFields[] knownToSender;
+  private final BitSet byTables;
   private boolean isCut;
 
   BatchApplier(
@@ -61,6 +63,7 @@ final class BatchApplier {
     this.now = now;
     named = LinesBeforeCreations.notedIn(batch);
     knownToSender = SenderFields.byGroup(batch);
+    byTables = SenderFields.byTables(batch);
   }
 
   /**
@@ -254,6 +257,7 @@ final class BatchApplier {
     WriteRules rules =
         new WriteRules(current, seen, held, bulk, sequence, edition)
             .asBulkWork(batch.getBulk())
+            .byTable(byTables.get(change.group()))
             .sentWith(knownToSender(change.group()));
     Decision decision = rules.decide(sent);
     if (mayBeCut && !rewrites.hasRoomFor(held, decision)) {

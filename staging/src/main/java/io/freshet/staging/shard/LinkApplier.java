@@ -1,6 +1,7 @@
 package io.freshet.staging.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -81,7 +82,9 @@ final class LinkApplier {
           held, erased, configuration.owner(), requireNonNull(erased.deletedAt()), nowNanos);
     } else {
       Cell removed = erased.cellsChangedAfter(shard.sequence()).getFirst();
-      shard.commit(held, erased, removed.group(), requireNonNull(removed.latest()), nowNanos);
+      Version noticed = edition.isSince07() ? removed.noticed() : removed.latest();
+      shard.commit(
+          held, erased, removed.group(), requireNonNullElse(noticed, Version.of(0)), nowNanos);
     }
   }
 

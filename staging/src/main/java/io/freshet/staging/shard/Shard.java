@@ -63,6 +63,8 @@ public final class Shard implements StateMachine<List<ByteString>> {
   final WriterWindows writers;
   final SplitState splits;
 
+  private static final Version LOWEST = Version.of(0);
+
   private final Environment env;
   private final WriteBack writeBack;
   private final CarriedRows carried;
@@ -489,9 +491,23 @@ public final class Shard implements StateMachine<List<ByteString>> {
           bulk && (edition.isSince06() || !Parents.isParent(held.id)),
           decision.touched(),
           changed.isDeleted() ? requireNonNull(configuration).owner() : change.group(),
-          requireNonNull(decision.version()),
+          edition.isSince07()
+              ? noticedAt(changed, change.group(), decision)
+              : requireNonNull(decision.version()),
           now);
     }
+  }
+
+  /**
+   * A sender is answered in the versions of its own group and life. A notice has those of the row,
+   * which only rise, and on a tombstone it names the owner group.
+   */
+  private Version noticedAt(Row changed, int group, Decision decision) {
+    Version own =
+        changed.isDeleted()
+            ? changed.deletedAt()
+            : group == requireNonNull(configuration).owner() ? decision.version() : null;
+    return own != null ? own : LOWEST;
   }
 
   /** Gives a row's change the next sequence and its notice. */

@@ -24,6 +24,7 @@ final class Item {
   Row row = Row.EMPTY;
   long sequence;
   KnownFields sender;
+  boolean byTable;
 
   /** The change as a connector sends it. A place with a source is a database's, with a column. */
   static Change event(Change change, Change.Place place) {
@@ -54,6 +55,7 @@ final class Item {
                 sequence + 1,
                 edition)
             .sentWith(sender)
+            .byTable(byTable)
             .decide(change);
     if (decision.row() != null) {
       row = decision.row();

@@ -453,7 +453,7 @@ class LivesTest {
     item.live(delete(2).in(life(2)));
     item.live(put(NOTE, 2, embargo).in(life(2)));
     item.live(put(NOTE, 9, Instant.EPOCH));
-    assertThat(item.cell(NOTE).fields()).isEqualTo(Fields.of(embargo));
+    assertThat(item.cell(NOTE).marks().earlier().binding()).isEqualTo(Fields.of(embargo));
   }
 
   private Change correction(int group, long version, long fence) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
-import io.freshet.model.Child;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
@@ -12,7 +11,6 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.VersionUnit;
 import io.freshet.model.config.Configuration;
-import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -53,37 +51,6 @@ class VersionUnitsTest {
     Item item = new Item();
     item.bulk(put(MICROS));
     assertThat(item.bulk(new Change.Correct(A, 0, MILLIS, Fields.of("right"), item.sequence, null)))
-        .isEqualTo(Outcome.APPLIED);
-  }
-
-  @Test
-  void topicTakesOverAGroupFromPostgres() {
-    String yaml = "{owner: catalog, groups: {catalog: {fields: {title: text}}}, sources: {s: %s}}";
-    Item item = new Item();
-    item.configuration =
-        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
-    Version ofTable = Version.of(60_000_001, 22_228_064, 0);
-    Change event = Item.event(put(Version.of(8)), new Change.Place(1, 1));
-    item.live(put(ofTable));
-    assertThat(item.live(event)).isEqualTo(Outcome.SUPERSEDED);
-
-    item.configuration = Configuration.parse(yaml.formatted("{type: kafka, group: catalog}"));
-    assertThat(item.bulk(put(Version.of(7)))).isEqualTo(Outcome.INVALID);
-    assertThat(item.live(event)).isEqualTo(Outcome.APPLIED);
-    assertThat(item.cell(0).version()).isGreaterThan(ofTable);
-    assertThat(item.live(put(Version.of(7)))).isEqualTo(Outcome.SUPERSEDED);
-  }
-
-  @Test
-  void soDoesOneWithVersionsOfThreeParts() {
-    String yaml = "{owner: catalog, groups: {catalog: {fields: {title: text}}}, sources: {s: %s}}";
-    Item item = new Item();
-    item.configuration =
-        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: catalog}]}"));
-    item.live(put(Version.of(9, 22_228_064, 0)));
-    item.configuration =
-        item.configuration.next(yaml.formatted("{type: kafka, group: catalog}")).next();
-    assertThat(item.live(Item.event(put(Version.of(8, 2, 1)), new Change.Place(1, 1))))
         .isEqualTo(Outcome.APPLIED);
   }
 
@@ -135,53 +102,6 @@ class VersionUnitsTest {
             .isFalse();
       }
     }
-  }
-
-  @Test
-  void topicTakesOverChildrenFromPostgres() {
-    String yaml =
-        "{owner: catalog, groups: {catalog: {fields: {title: text}}, blocks: {many: true, fields: {kind: keyword}}}, sources: {s: %s}}";
-    ItemId id = ItemId.of("a");
-    Item item = new Item();
-    item.configuration =
-        Configuration.parse(yaml.formatted("{type: postgres, tables: [{group: blocks}]}"));
-    Version ofTable = Version.of(60_000_001, 22_228_064, 0);
-    item.live(
-        new Change.Children(
-            id,
-            1,
-            ofTable,
-            List.of(block("1", ofTable, "none")),
-            Change.Children.Extent.ALL,
-            null));
-
-    item.configuration = Configuration.parse(yaml.formatted("{type: kafka, group: blocks}"));
-    item.bulk(Change.Children.some(id, 1, List.of(block("2", Version.of(8), "regional"))));
-    item.live(Change.Children.some(id, 1, List.of(block("1", Version.of(7), "legal"))));
-
-    assertThat(item.cell(1).fields().get(1)).isEqualTo(List.of("legal", "regional"));
-    assertThat(item.cell(1).version()).isGreaterThan(ofTable);
-  }
-
-  @Test
-  void lateDeleteInMySqlsLogLowersNoOtherChild() {
-    Item item = new Item();
-    item.configuration =
-        Configuration.parse(
-            "{owner: catalog, groups: {catalog: {fields: {title: text}}, blocks: {many: true, fields: {kind: keyword}}}, sources: {s: {type: kafka, group: blocks}}}");
-    for (Child copy :
-        List.of(
-            block("1", Version.of(5, 1_200_000, 0), "legal"),
-            Child.removed("2", Tombstones.justAbove(Version.of(5, 900_000, 0))),
-            block("1", Version.of(5, 1_100_000, 0), "older"))) {
-      item.live(Change.Children.some(A, 1, List.of(copy)));
-    }
-
-    assertThat(item.cell(1).fields().get(1)).isEqualTo(List.of("legal"));
-  }
-
-  private static Child block(String key, Version version, String kind) {
-    return Child.live(key, version, Fields.of(null, kind));
   }
 
   @Test

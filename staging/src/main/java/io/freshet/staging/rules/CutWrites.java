@@ -1,0 +1,181 @@
+package io.freshet.staging.rules;
+
+import static io.freshet.model.EarlierWrites.WHOLE;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.freshet.model.Cell;
+import io.freshet.model.Change;
+import io.freshet.model.Change.Children.Extent;
+import io.freshet.model.Child;
+import io.freshet.model.ChildList;
+import io.freshet.model.EarlierWrites;
+import io.freshet.model.EarlierWrites.Kind;
+import io.freshet.model.EarlierWrites.Write;
+import io.freshet.model.Fields;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage.LastWrite;
+import io.freshet.model.Version;
+import io.freshet.model.config.GroupSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads changes and cells as {@link EarlierWrites}, cut down to their times and links. A change and
+ * the cell that it would have left give the same writes.
+ *
+ * @param kept the ids of those fields
+ */
+record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
+  /**
+   * @param before the cell as the change found it
+   */
+  List<Write> of(Change stated, @Nullable Life life, Cell before) {
+    return switch (stated) {
+      case Change.Children line -> of(line, life);
+      case Change.Correct correct when group.many() -> of(Change.Children.of(correct), life);
+      case Change.Remove remove -> List.of(removal(life, remove.version()));
+      case Change.Valued value -> {
+        Fields fields = cut(step.asSent(group.id(), value.fields()));
+        EarlierWrites earlier = before.marks().earlier();
+        // A field that it leaves unchanged is not known while an older version is unread.
+        yield earlier.isUnread() && Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)
+            ? List.of()
+            : List.of(value(life, value.version(), FieldEdits.amend(earlier.binding(), fields)));
+      }
+      case Change.Announce announce ->
+          List.of(new Write(Kind.ANNOUNCEMENT, life, announce.version()));
+      case Change.Withhold hold when hold.stamp() > Cell.NEXT_LIFE ->
+          List.of(new Write(Kind.HOLD, life, Holds.stamped(hold.version(), hold.stamp())));
+      case Change.Withdraw withdraw -> {
+        boolean answersDebt =
+            Holds.stampOf(before) == 0
+                && before.owed() != null
+                && before.owed().equals(withdraw.examined());
+        Version absentAt = Version.max(withdraw.absentAt(), answersDebt ? before.owed() : null);
+        yield absentAt == null ? List.of() : List.of(new Write(Kind.NOT_FOUND, life, absentAt));
+      }
+      default -> List.of();
+    };
+  }
+
+  private List<Write> of(Change.Children line, @Nullable Life life) {
+    return children(life, line.children(), line.extent() == Extent.ALL ? line.version() : null);
+  }
+
+  /** What the cell's source has stated. A withdrawn value is not among that. */
+  List<Write> valuesIn(Cell cell, @Nullable Life life) {
+    if (cell.version() == null || cell.isWithdrawn()) {
+      return List.of();
+    }
+    Version version = requireNonNull(cell.sourceVersion());
+    if (!group.many()) {
+      return List.of(cell.marks().gone() ? removal(life, version) : valueIn(cell, life, version));
+    }
+    Fields list = cell.valueOrEmpty(step.largeValues());
+    ChildList.Header header = new ChildList.Cursor(list).header();
+    boolean isComplete = header.ties() != ChildList.Ties.NONE;
+    return children(life, ChildList.read(list), isComplete ? header.floor() : null);
+  }
+
+  /** As it is stored, since a rollback may bring back a field that is no longer configured. */
+  Write valueIn(Cell cell, @Nullable Life life, Version version) {
+    return value(life, version, cut(cell.valueOrEmpty(step.largeValues())));
+  }
+
+  /** What the cell owes. A connector's own hold stands for a change that it has yet to send. */
+  List<Write> debtsIn(Cell cell, @Nullable Life life) {
+    long stamp = Holds.stampOf(cell);
+    boolean isLetter = stamp > Cell.NEXT_LIFE;
+    if (cell.owed() == null || !(stamp == 0 || isLetter || Holds.owesLastValue(cell))) {
+      return List.of();
+    }
+    List<Write> debts = new ArrayList<>();
+    Version announced = Holds.announcedIn(cell);
+    Version unread = cell.marks().passedOver();
+    if (isLetter) {
+      debts.add(new Write(Kind.HOLD, life, cell.owed()));
+    }
+    if (announced != null && Holds.owesLastValue(cell)) {
+      debts.add(new Write(Kind.NOT_FOUND, life, announced));
+      unread = requireNonNullElse(unread, cell.owed());
+    } else if (announced != null
+        && (!isLetter || announced.isAfter(new SourceRules(step, cell).bar()))) {
+      debts.add(new Write(Kind.ANNOUNCEMENT, life, announced));
+    }
+    if (unread != null) {
+      debts.add(new Write(Kind.ANNOUNCEMENT, life, unread));
+    }
+    return debts;
+  }
+
+  /** The cell's earlier writes, or what the marks of an earlier release say in their place. */
+  List<Write> storedIn(Cell cell, @Nullable Life life) {
+    if (!cell.marks().earlier().isEmpty()) {
+      return cell.marks().earlier().writes();
+    }
+    List<Write> writes = new ArrayList<>();
+    Version last = cell.marks().remnantOf();
+    if (cell.isRemnant()) {
+      Life written = lifeOfRemnant(cell, life);
+      writes.addAll(
+          group.many()
+              ? children(written, ChildList.read(cell.valueOrEmpty(step.largeValues())), null)
+              : List.of(valueIn(cell, written, requireNonNull(last))));
+      writes.addAll(cell.hasLeftDebt() ? debtsIn(cell, life) : List.of());
+    } else if (!group.many() && (cell.version() == null || cell.isWithdrawn())) {
+      if (last == null && step.configuration().group(group.id()) != null) {
+        last = new Absences(step, cell).lastValueBeforeNotFound();
+      }
+      last = last != null ? last : cell.statedVersion();
+      if (last != null) {
+        writes.add(value(life, last, Fields.EMPTY));
+      }
+    }
+    return writes;
+  }
+
+  /** Release 0.6.0 noted the life of a late value beside the cell's. */
+  private static @Nullable Life lifeOfRemnant(Cell remnant, @Nullable Life otherwise) {
+    Life life = otherwise;
+    for (LastWrite write : remnant.marks().lineage().ended()) {
+      life = write.version().equals(remnant.marks().remnantOf()) ? write.life() : life;
+    }
+    return Life.isNamed(life) ? life : null;
+  }
+
+  /**
+   * @param complete the version at which they are all that there are; null if they are only some
+   */
+  private List<Write> children(
+      @Nullable Life life, List<Child> children, @Nullable Version complete) {
+    List<Write> writes = new ArrayList<>();
+    if (complete != null) {
+      writes.add(value(life, complete, Fields.EMPTY));
+    }
+    for (Child child : children) {
+      if (child.state() != Child.State.OWED && !child.isPartial()) {
+        Version version = requireNonNull(Version.max(child.version(), complete));
+        writes.add(new Write(Kind.VALUE, life, version, child.key(), cut(child.fields())));
+      }
+    }
+    return writes;
+  }
+
+  private static Write value(@Nullable Life life, Version version, Fields fields) {
+    return new Write(Kind.VALUE, life, version, WHOLE, fields);
+  }
+
+  /** A row's delete may name the version of its last value. */
+  private static Write removal(@Nullable Life life, Version version) {
+    Version above = Tombstones.isJustAbove(version) ? version : Tombstones.justAbove(version);
+    return value(life, above, Fields.EMPTY);
+  }
+
+  private Fields cut(Fields value) {
+    return FieldEdits.only(value, kept);
+  }
+}
