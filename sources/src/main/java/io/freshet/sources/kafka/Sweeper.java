@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.model.Doubt;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Evidence;
@@ -217,7 +218,7 @@ final class Sweeper {
       vouchForArrival();
       startOvers.settleApproved();
       reloads.settleApproved(snapshots);
-    } else if (areOpen) {
+    } else if (areOpen || (answer != null && awaitsComparison())) {
       return true;
     }
     if (answer != null) {
@@ -229,6 +230,11 @@ final class Sweeper {
     reloads.endUndecidedGap();
     unended.review(questions, startOvers);
     return false;
+  }
+
+  private boolean awaitsComparison() throws InterruptedException {
+    return source.comparisons != null
+        && !context.gaps().of(source.name, Doubt.UNCOMPARED).isEmpty();
   }
 
   /** Takes a yes for the snapshot that was asked about. After a start it is not yet postponed. */
@@ -351,8 +357,11 @@ final class Sweeper {
     Sweep.Tally tally =
         takedowns.sweep(truncation).run(approved ? Sweep.Scope.GONE_AND_UNSURE : Sweep.Scope.GONE);
     if (!approved && tally.unsure() > 0) {
-      if (!reloads.leavesToComparison(
+      if (reloads.leavesToComparison(
           "its table was truncated, and some values may be from before that")) {
+        // It has the rows that the comparison leaves released, also after a crash.
+        approval.update(now -> now == null ? Questions.Approval.WANTED : now);
+      } else {
         questions.askAboutTruncation(event);
       }
       new RowsInQuestion(source, context, activity).withhold(truncation);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
+import io.freshet.model.Fields;
 import io.freshet.model.Gap;
+import io.freshet.model.ItemId;
+import io.freshet.model.Version;
 import io.freshet.sources.support.Stored;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -155,6 +158,19 @@ class ComparisonTest {
         rig.close();
       }
       servers.remove(name);
+    }
+  }
+
+  @Test
+  void requestsValueIsWithheldAfterATruncationOnlyUntilTheComparison() throws Exception {
+    try (Shop shop = new Shop("postgres")) {
+      Rig rig = shop.startCompared("");
+      rig.write(new Change.Put(ItemId.of("v11"), 0, Version.of(1), Fields.of("by request")));
+      shop.run("truncate VIDEOS");
+
+      Rig.eventually(
+          () -> assertThat(rig.appliedTo("v11")).anyMatch(Change.Withhold.class::isInstance));
+      Rig.eventually(() -> assertThat(shop.served()).containsExactly("v11"));
     }
   }
 
