@@ -54,6 +54,7 @@ final class Run {
   private boolean isUpgraded;
 
   private boolean wasSwept;
+  private boolean namesLives = true;
 
   Run(Way way, Configuration configuration, boolean isUpgraded) {
     this.way = way;
@@ -86,6 +87,11 @@ final class Run {
     if (settles) {
       settle();
     }
+  }
+
+  /** From now on, only the oracle knows which life a line is for. */
+  void omitLives() {
+    namesLives = false;
   }
 
   void interrupt(Interruption interruption) {
@@ -143,7 +149,7 @@ final class Run {
   }
 
   private void write(Line line) {
-    Life life = new Life(Version.of(line.life()));
+    Life life = namesLives ? new Life(Version.of(line.life())) : null;
     if (line.kind() == Kind.NOT_FOUND) {
       write(line.as(Kind.ANNOUNCE));
     }
@@ -191,7 +197,7 @@ final class Run {
     return isTime ? NOW.plusSeconds(isDown ? -60 : 60) : isDown ? "down" : "ok";
   }
 
-  private void writeParent(int group, Value name, int version, Value value) {
+  void writeParent(int group, Value name, int version, Value value) {
     Object first = stateOrTime(value, way == Way.PARENTS_TIME);
     Fields fields =
         way == Way.TWO_HOPS && (value == Value.IN_FINE || value == Value.IN_DOWN)

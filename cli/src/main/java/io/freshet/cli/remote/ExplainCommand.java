@@ -76,6 +76,26 @@ public final class ExplainCommand extends RemoteCommand {
           "A deleted item left %s at version %s, so only a higher one counts."
               .formatted(name, TextTable.text(group.path("floor"))));
     }
+    describeInherited(name, group.path("inherited"));
+  }
+
+  private void describeInherited(String name, JsonNode inherited) {
+    if (inherited.has("takedown")) {
+      say(
+          "An earlier item with this id was taken down in %s. To lift that, write %s at a version above %s."
+              .formatted(name, name, TextTable.text(inherited.path("takedown"))));
+    }
+    if (inherited.has("fields")) {
+      say("It has inherited %s in %s.".formatted(TextTable.text(inherited.path("fields")), name));
+    }
+    if (inherited.has("unread")) {
+      say("An earlier value of %s was never read, and could hide it.".formatted(name));
+    }
+    if (inherited.has("fields") || inherited.has("unread")) {
+      say(
+          "To end that, write %s for this item, or run \"freshet release\" with its id and --group %s."
+              .formatted(name, name));
+    }
   }
 
   private void describeChildren(String group, JsonNode children) {

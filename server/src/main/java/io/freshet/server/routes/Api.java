@@ -9,6 +9,7 @@ import io.freshet.server.routes.admin.ClusterRoutes;
 import io.freshet.server.routes.admin.ConfigRoutes;
 import io.freshet.server.routes.admin.ErasureRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
+import io.freshet.server.routes.admin.ReleaseRoutes;
 import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;
 import io.freshet.server.routes.admin.UpgradeRoutes;
@@ -67,6 +68,7 @@ public final class Api {
       gateway.addAll(new ConfigRoutes(backend).routes());
       gateway.addAll(new AuditRoutes(backend).routes());
       gateway.addAll(new ErasureRoutes(backend).routes());
+      gateway.addAll(new ReleaseRoutes(backend).routes());
       gateway.addAll(new ReloadRoutes(backend).routes());
       gateway.addAll(new ClusterRoutes(backend.admin()).routes());
       gateway.addAll(new UpgradeRoutes(backend.admin(), backend.sources()).routes());

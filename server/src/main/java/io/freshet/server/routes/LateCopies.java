@@ -35,6 +35,7 @@ enum LateCopies {
           entry("DELETE /v1/config/change", LOSE_THEIR_TURN),
           entry("POST /v1/erasure", ARE_HARMLESS),
           entry("POST /v1/erasure/{id}", LOSE_THEIR_TURN),
+          entry("POST /v1/release/{id}", LOSE_THEIR_TURN),
           entry("PUT /v1/nodes/{node}/drain", LOSE_THEIR_TURN),
           entry("DELETE /v1/nodes/{node}/drain", LOSE_THEIR_TURN),
           entry("PUT /v1/copies", LOSE_THEIR_TURN),

@@ -168,6 +168,30 @@ paths:
                         withdrawn: {const: true}
                         children: {type: object, description: "By its key, each child's `version`, and its `fields` unless it is `removed` or `owed`."}
                         waits_for: {enum: [lookup, derivation, link, source, dead_letter]}
+                        inherited:
+                          type: object
+                          description: What binds the item, though the group has no such value of its own.
+                          properties:
+                            fields: {type: object, description: Times of `serve` and links.}
+                            unread: {const: true, description: A value that could hide the item was never read.}
+                            takedown: {$ref: "#/components/schemas/Version"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/release/{id}:
+    post:
+      operationId: releaseItem
+      summary: Frees an item from the times, links and debts that it has inherited in a group. It lifts no takedown.
+      x-roles: [admin]
+      parameters:
+        - {$ref: "#/components/parameters/id"}
+        - {$ref: "#/components/parameters/idOfDots"}
+        - {name: group, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Whether there was anything to release, and a token for `wait_for`.
+          content:
+            application/json:
+              schema: {type: object, required: [released, token], properties: {released: {type: boolean}, token: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/fence:

@@ -5,7 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.assembly.RecordBuilder;
 import io.freshet.model.Cell;
+import io.freshet.model.Child;
 import io.freshet.model.ChildList;
+import io.freshet.model.Fields;
+import io.freshet.model.Lineage;
+import io.freshet.model.Version;
+import io.freshet.model.json.Conversions;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
@@ -86,6 +91,46 @@ record Explanation(
     if (cell.owed() != null) {
       out.writeStringProperty("waits_for", creditor(group, cell));
     }
+    writeInherited(out, group, cell);
+  }
+
+  /** Writes what binds the item, though no write of its own has put it there. */
+  private void writeInherited(JsonGenerator out, GroupSpec group, Cell cell) {
+    Fields fields = inheritedFields(group, cell);
+    boolean isUnread = cell.marks().earlier().isUnread() || cell.hasLeftDebt();
+    Version takedown =
+        cell.marks().lineage().ended().stream()
+            .filter(Lineage.LastWrite::hides)
+            .map(Lineage.LastWrite::version)
+            .reduce(null, Version::max);
+    if (fields.equals(Fields.EMPTY) && !isUnread && takedown == null) {
+      return;
+    }
+    out.writeObjectPropertyStart("inherited");
+    if (!fields.equals(Fields.EMPTY)) {
+      RecordWriter.writeSingleValues(
+          out.writeName("fields"), group, Conversions.asConfigured(configuration, group, fields));
+    }
+    if (isUnread) {
+      out.writeBooleanProperty("unread", true);
+    }
+    writeVersion(out, "takedown", takedown);
+    out.writeEndObject();
+  }
+
+  /** Release 0.6.0 kept them as the cell's value, where children have a list for each field. */
+  private static Fields inheritedFields(GroupSpec group, Cell cell) {
+    Fields value = cell.fields();
+    if (!cell.isRemnant() || value == null) {
+      return cell.marks().earlier().binding();
+    }
+    return group.many()
+        ? ChildList.read(value).stream()
+            .map(Child::fields)
+            .filter(fields -> !fields.equals(Fields.EMPTY))
+            .findFirst()
+            .orElse(Fields.EMPTY)
+        : value;
   }
 
   private static String creditor(GroupSpec group, Cell cell) {
