@@ -30,6 +30,10 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
       return upgraded(random);
     }
     List<Step> changed = new ArrayList<>(steps);
+    if (interruption == Interruption.WITHDRAWAL) {
+      // A sweep keeps a link only if its parent hides the item at that time.
+      changed.removeIf(step -> step instanceof Send sent && sent.line().life() == 0);
+    }
     for (int times = 1 + random.nextInt(3); times > 0; times--) {
       changed.add(1 + random.nextInt(changed.size()), new Interrupt(interruption));
     }
