@@ -174,7 +174,7 @@ final class Checker {
       Row row = plain(record);
       notBefore(item, row, floor, Check.READS_NEVER_GO_BACKWARDS);
       boolean strict = mayBeStrict && record != null && looksStrict(record);
-      isExactlyAt(item, record, cut, strict);
+      isExactlyAt(item, record, cut, strict, Schema.isUndue(row));
       item.served = row.sequence() > item.served.sequence() ? row : item.served;
     };
   }
@@ -197,7 +197,7 @@ final class Checker {
     if (first == null) {
       for (ItemHistory item : items.values()) {
         if (duty.covers(item.id)) {
-          isExactlyAt(item, view.get(item.id), view.sequence(), Strict.is(index));
+          isExactlyAt(item, view.get(item.id), view.sequence(), Strict.is(index), false);
         }
       }
     }
@@ -208,7 +208,7 @@ final class Checker {
     Row row = plain(stored);
     Row served = plain(record);
     referee.require(
-        served.equals(row.isDeleted() ? row.bare() : withoutWhatIsLeftToHide(row)),
+        served.equals(row.isDeleted() ? row.bare() : Inheritance.asServed(row)),
         Check.CONVERGES,
         "%s is staged as %s but served as %s",
         item.id,
@@ -221,6 +221,12 @@ final class Checker {
         row.owedCells().isEmpty(),
         Check.CONVERGES,
         "%s owes what no list of debts shows: %s",
+        item.id,
+        row);
+    referee.require(
+        Inheritance.hasLastExpiry(item, row),
+        Check.TAKEDOWNS_BIND,
+        "%s has not inherited the expiry of the last value: %s",
         item.id,
         row);
     for (int group : List.of(Schema.ENGAGEMENT, Schema.STOCK, Schema.LABELS)) {
@@ -249,11 +255,14 @@ final class Checker {
   /** An answer does not name its index, but it must be wholly of one. */
   private static boolean looksStrict(ItemRecord record) {
     return !Strict.hasTypesOf(false, record.row())
-        || record.visibility() != visibilityOf(record.row(), false);
+        || record.visibility() != visibilityOf(record.row(), Schema.isUndue(record.row()));
   }
 
+  /**
+   * @param isUndue whether the record's expiry hides it, which only a query applies
+   */
   private void isExactlyAt(
-      ItemHistory item, @Nullable ItemRecord record, long sequence, boolean strict) {
+      ItemHistory item, @Nullable ItemRecord record, long sequence, boolean strict, boolean isUndue) {
     Row row = plain(record);
     referee.require(
         row.sequence() <= sequence,
@@ -266,7 +275,7 @@ final class Checker {
     holdsTrueValues(item, row, true);
     referee.require(
         record == null
-            || (record.visibility() == visibilityOf(row, strict && Strict.hides(item.id))
+            || (record.visibility() == visibilityOf(row, isUndue || (strict && Strict.hides(item.id)))
                 && Strict.hasTypesOf(strict, record.row())),
         Check.RECORDS_ARE_TRUE,
         "%s has the wrong visibility or types: %s",
@@ -274,18 +283,18 @@ final class Checker {
         record);
   }
 
-  private static ItemRecord.Visibility visibilityOf(Row row, boolean banned) {
+  private static ItemRecord.Visibility visibilityOf(Row row, boolean isHiddenAnyway) {
     if (row.isDeleted()) {
       return ItemRecord.Visibility.DELETED;
     }
     Cell moderation = row.cell(Schema.MODERATION);
     boolean hidden =
-        banned
+        isHiddenAnyway
             || row.cell(Schema.CATALOG).version() == null
             || row.cell(Schema.CATALOG).isWithdrawn()
             || row.cell(Schema.CHANNEL).owed() != null
             || Schema.bans(Schema.channelVersion(row.cell(Schema.CHANNEL).fields()))
-            || isBannedByLeftLink(row)
+            || Inheritance.isBanned(row)
             || moderation.owed() != null
             || (moderation.version() != null && Schema.hides(moderation.version()));
     return hidden ? ItemRecord.Visibility.HIDDEN : ItemRecord.Visibility.VISIBLE;
@@ -335,8 +344,8 @@ final class Checker {
       return null;
     }
     if (!lives.mayBeOfAnEarlierItem(answer, row) && !item.lateDeletes.mayHaveEnded(answer, row)) {
-      // Only an earlier item's value may be cut down to its link.
-      return cell.isRemnant() && !(answer.change() instanceof Change.Announce)
+      // Only an earlier item's value may be cut down to its expiry and its link.
+      return cell.group() == Schema.QUALITY && Inheritance.isIn(row) && !(answer.change() instanceof Change.Announce)
           ? Check.RECORDS_ARE_TRUE
           : brokenBy(cell, item.id, answer, served, check);
     }
@@ -432,64 +441,24 @@ final class Checker {
         "%s is withdrawn at a version that nobody examined: %s",
         item.id,
         row);
+    referee.require(
+        Inheritance.isTrue(item, row, served),
+        Check.RECORDS_ARE_TRUE,
+        "%s has inherited what no deleted item can have left: %s",
+        item.id,
+        row);
     for (Cell cell : row.cells()) {
       Version version = cell.version();
       referee.require(
           version == null
-              || (isLeftToHide(row, cell)
-                  ? isTrulyLeft(item, row, cell, served)
-                  : isTrue(item, row, cell, version)),
+              || (served && Inheritance.isIn(row, cell))
+              || isTrue(item, row, cell, version),
           Check.RECORDS_ARE_TRUE,
           "%s holds a value that does not belong to its version in group %d: %s",
           item.id,
           cell.group(),
           row);
     }
-  }
-
-  /** A deleted item leaves its link, by which a ban binds the id's next item. */
-  private static boolean isLeftToHide(Row row, Cell cell) {
-    return row.cell(Schema.QUALITY).isRemnant()
-        && cell.version() != null
-        && (cell.group() == Schema.QUALITY || cell.group() == Schema.CHANNEL);
-  }
-
-  /**
-   * Only a delete leaves one. It is just the link of a value that was sent, or the debt of one that
-   * was announced, and is never served.
-   */
-  private static boolean isTrulyLeft(ItemHistory item, Row row, Cell cell, boolean served) {
-    if (!row.isDeleted()
-        && !item.lives.isCreatedAfter(null, row)
-        && !item.lateDeletes.mayHaveEndedAny(row)) {
-      return false;
-    }
-    if (served) {
-      return Fields.EMPTY.equals(cell.fields());
-    }
-    if (cell.group() == Schema.CHANNEL) {
-      return isTrue(item, row, cell, requireNonNull(cell.version()));
-    }
-    if (cell.hasLeftDebt() && Fields.EMPTY.equals(cell.fields())) {
-      return requireNonNull(cell.owed()).part(0) <= item.issued[Schema.QUALITY];
-    }
-    Version sent = requireNonNull(cell.marks().remnantOf());
-    return sent.part(0) <= item.issued[Schema.QUALITY]
-        && Schema.onlyTheLink(item.id, sent).equals(cell.fields());
-  }
-
-  /** The copy is not served, but its version ends in the parent's. */
-  private static boolean isBannedByLeftLink(Row row) {
-    Cell copy = row.cell(Schema.CHANNEL);
-    return isLeftToHide(row, copy) && Schema.bans(requireNonNull(copy.version()).lastPart());
-  }
-
-  private static Row withoutWhatIsLeftToHide(Row staged) {
-    Row row = staged;
-    for (Cell cell : staged.cells()) {
-      row = isLeftToHide(staged, cell) ? row.with(cell.withFields(Fields.EMPTY)) : row;
-    }
-    return row;
   }
 
   private static boolean isTrue(ItemHistory item, Row row, Cell cell, Version version) {

@@ -5,7 +5,10 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import io.freshet.model.Cell;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated cluster's groups, and the one value that belongs to each version. */
@@ -14,6 +17,7 @@ final class Schema {
       Configuration.parse(
           """
           owner: catalog
+          serve: {until: quality.ends}
           groups:
             catalog:
               fields: {title: text, creator: keyword}
@@ -21,7 +25,7 @@ final class Schema {
               fields: {state: keyword}
               hide_when: {state: [taken_down]}
             quality:
-              fields: {note: text, rank: keyword, channel: keyword}
+              fields: {note: text, rank: keyword, channel: keyword, ends: timestamp}
             engagement:
               versions: staging
               fields: {views: long}
@@ -60,6 +64,9 @@ final class Schema {
 
   static final int RANK = 1;
   private static final int LINK = 2;
+  private static final int ENDS = 3;
+  private static final Instant LONG_AGO = Instant.parse("2001-01-01T00:00:00Z");
+  private static final Instant FAR_AHEAD = Instant.parse("2201-01-01T00:00:00Z");
 
   private Schema() {}
 
@@ -93,12 +100,37 @@ final class Schema {
               number % 4 == 1 ? rank(number) : null,
               number % 4 == 2
                   ? null
-                  : channel(Math.floorMod(id.hash() + number / 3, Channels.COUNT)));
+                  : channel(Math.floorMod(id.hash() + number / 3, Channels.COUNT)),
+              expiry(number));
     };
   }
 
-  static Fields onlyTheLink(ItemId id, Version version) {
-    return Fields.of(null, null, value(id, QUALITY, version, false).get(LINK));
+  /** Of seven versions, one has expired and one never will. No run comes near either time. */
+  static @Nullable Instant expiry(long version) {
+    return version % 7 == 3 ? LONG_AGO : version % 7 == 5 ? FAR_AHEAD : null;
+  }
+
+  static @Nullable Object expiryIn(@Nullable Fields quality) {
+    return quality == null ? null : quality.get(ENDS);
+  }
+
+  /** Whether queries hide a record for its expiry, which they also do while that is pending. */
+  static boolean isUndue(Row served) {
+    Cell quality = served.cell(QUALITY);
+    return quality.owed() != null || LONG_AGO.equals(expiryIn(quality.fields()));
+  }
+
+  static Fields onlyTheExpiry(long version) {
+    return Fields.of(null, null, null, expiry(version));
+  }
+
+  static Fields onlyTheExpiry(Fields quality) {
+    return Fields.of(null, null, null, quality.get(ENDS));
+  }
+
+  static Fields onlyTheExpiryAndLink(ItemId id, Version version) {
+    Fields whole = value(id, QUALITY, version, false);
+    return Fields.of(null, null, whole.get(LINK), whole.get(ENDS));
   }
 
   static String rank(long number) {
@@ -111,8 +143,9 @@ final class Schema {
 
   /** The parent that the row links to, if any. */
   static @Nullable Object channelOf(Row row) {
-    Fields quality = row.cell(QUALITY).fields();
-    return quality == null || row.isDeleted() ? null : quality.get(LINK);
+    Cell quality = row.cell(QUALITY);
+    Fields value = Objects.requireNonNullElse(quality.fields(), Inheritance.bindingOf(quality));
+    return row.isDeleted() ? null : value.get(LINK);
   }
 
   static Fields channelValue(@Nullable Object channel, long version) {
