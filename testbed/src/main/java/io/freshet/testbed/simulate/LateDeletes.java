@@ -60,7 +60,12 @@ final class LateDeletes {
 
   private final IdentityHashMap<Change, Sent> deletes = new IdentityHashMap<>();
 
+  private final IdentityHashMap<Change, Sent> othersPuts = new IdentityHashMap<>();
+
   void sent(Change change, boolean bulk, Duration now) {
+    if (change instanceof Change.Put put && Schema.endsWithItsItem(put.group())) {
+      othersPuts.putIfAbsent(change, new Sent(put, bulk, now));
+    }
     if (change.group() == Schema.CATALOG && change instanceof Change.Versioned versioned) {
       (change instanceof Change.Delete ? deletes : ownersChanges)
           .putIfAbsent(change, new Sent(versioned, bulk, now));
@@ -68,7 +73,8 @@ final class LateDeletes {
   }
 
   void answered(Answer answer) {
-    Sent sent = ownersChanges.getOrDefault(answer.change(), deletes.get(answer.change()));
+    Change change = answer.change();
+    Sent sent = ownersChanges.getOrDefault(change, deletes.getOrDefault(change, othersPuts.get(change)));
     if (sent != null && sent.answer == null) {
       sent.answer = answer;
     }
@@ -124,7 +130,21 @@ final class LateDeletes {
         Objects.equals(answer.result().version(), row.cell(answer.change().group()).highestShown());
     return overtakings(row)
         .anyMatch(overtaking ->
-            overtaking.mayFollow(answer) && !(wasLast && overtaking.exported(answer)));
+            (overtaking.mayFollow(answer) && !(wasLast && overtaking.exported(answer)))
+                || mayRepeatAnEndedValue(answer, overtaking));
+  }
+
+  /**
+   * A duplicate writes nothing, so its value is as old as the copy that wrote it. That copy must
+   * have been stored before the bulk row, and the duplicate must have found it before the delete.
+   */
+  private boolean mayRepeatAnEndedValue(Answer answer, Overtaking overtaking) {
+    return answer.result().outcome() == Outcome.DUPLICATE
+        && !overtaking.delete.wasAnsweredBefore(answer.sentAt())
+        && othersPuts.values().stream()
+            .filter(copy -> copy.bulk == answer.bulk() && copy.change.equals(answer.change()))
+            .filter(copy -> copy.answer == null || copy.answer.took())
+            .anyMatch(copy -> !overtaking.bulkRow.wasAnsweredBefore(copy.sentAt));
   }
 
   /** Whether a resend may lack a version because its first copy's value has been ended. */
