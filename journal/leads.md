@@ -85,16 +85,11 @@ These fixes are known to be partial, and what remains has no test:
 - After a lookup's reload, an item whose link a child holds is served until the lookup answers. An unfenced import still withdraws later bulk rows that reported no job.
 - A compacted delete that cannot be traced, and a failover of MariaDB that loses changes, only mark replies. A table that is added to a connector before any change, and before Freshet first looks, seems empty.
 
-These checks were changed with the fixes, and models that wrote no fix read them:
+These checks were changed with the fixes of 0.6.0, and models that wrote no fix read them. Most of those that they found looser [are strict again](strict-checks.md). These are left:
 
-- The simulator's allows the link that a deleted item leaves. After one tightening it was judged as strict. Nothing requires such a link to exist, and its schema has no `serve`. `LoneSources` no longer runs at level 3.
-- `DebeziumTrial` was judged **looser**, twice. It has since been [rewritten](real-debezium.md#the-stricter-trial).
-- The rewritten trial is still looser on availability: a row behind a snapshot may be withheld at once.
-- The API tests' `Caller.write` was judged **weaker**: it resends, without a bound, every line that was throttled because the index was catching up.
-- `CompactedTopicTest` is stricter than in 0.5.0, but **looser** than at `f84d2de1`: a compacted delete that cannot be traced now names the source, where it closed searches.
-- `TracedUse` has a **looser** workload: it updates its refused rows once more. The bug that this avoided is fixed, and the update has yet to be removed.
-- `SameRankingTest` is **looser** in its set-up, which may resend after `unavailable`. One case of `KeptToHideTest` is narrower, and the class is stricter.
-- `kill-builder` no longer proves that a load was under way.
+- `DebeziumTrial` is looser on availability than in 0.5.0: a row behind a snapshot may be withheld at once.
+- The simulator does not require that a banned link is inherited, though it does require that of an expiry. `AnyOrderTest` requires both. `LoneSources` no longer runs at level 3.
+- One case of `KeptToHideTest` is narrower, and the class is stricter.
 - As strict: `SourceGapsTest`, `KafkaReloadTest`, `TwoCopiesTest`, `RollingUpgradeTest`, `AuditTest`, `StaleRepliesTest`, `SystemRuntimeTest` and the checker of `freshet faults`.
 
 ## A check that is looser than in 0.3.0
@@ -105,7 +100,6 @@ It followed an intended change of behaviour, and a model that did not write it f
 
 ## Checks that are looser than the promises
 
-- `BacklogTest` no longer asks that a write commits while the members' reads hang.
 - `EarlierGateway` stands in for 0.3.0 with today's binary rows.
 - `BansTest` waits 3 s for handovers in one case, since a new leader forgets that its shard was late.
 - Two cases of `RoomTest` now use atomic writes. Plain writes no longer keep a release together with its item's next row.
@@ -133,9 +127,8 @@ These come from reading, unless they say that they were seen.
 | Suggestions | Each shard sends four spellings, so the best of all may be missed |
 | Faults | After a clean failover of PostgreSQL amid other faults, the source was not seen running for three minutes (seen once) |
 | Full disks | With about 105 MiB free, a parent's ban hides its items, but its token does not complete (seen). Revoking a key may fail while the control group's disks are full. `LogCleaner` seems to move damaged records unchecked |
-| Children | Late lines of children depended on their order in 37 of about 1,900 shuffles. A child's key that changes its numeric scale, or gains a time zone, doubles children until a snapshot, in marked replies (both seen) |
+| Children | A child's key that changes its numeric scale, or gains a time zone, doubles children until a snapshot, in marked replies (seen) |
 | Encodings | An event of a known schema waits for the registry if an unknown one follows it in the same poll (seen once). An unset `optional` field, or Avro's null, beside its successor empties the field |
 | Compaction | A compacted topic with `life` only in the owner's source is accepted, and later closes searches (seen once) |
 | MariaDB | A plain table that uses the year 2038 for "never" gets a dead letter when only that column changes. Replaying a versioned table's dead-lettered delete revives the row (each seen once) |
 | Credentials | A host that is not ASCII gets a broken name, and `fe80::1%eth0` an unexpected error (both seen) |
-| The simulator | Seed 1180981 of `old-disk` failed in 0.5.0 because `LateDeletes` takes a duplicate for a later write. A change that dated duplicates by their first copy excused more, and was dropped |

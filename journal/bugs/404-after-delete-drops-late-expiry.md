@@ -1,6 +1,6 @@
 # 404-after-delete-drops-late-expiry
 
-Status: open
+Status: fixed
 Rank: 2
 
 If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served.
@@ -12,16 +12,16 @@ Of 1,200 ids, 7 were served that should have been hidden. Another 7 stayed hidde
 
 ## The cause
 
-It is not traced. By reading, a debt that a 404 pays after the delete raises the floor and leaves no last value's version, and an announcement below a floor makes no debt.
+The 404, the floor and the deleted item's last value shared one version in the cell. The 404 raised it, so the expiry seemed to be an older value.
 
 ## The fix
 
-None has been tried.
+[Rising cells](../rising-cells.md) keep an ended item's values apart from its 404s, and a 404 passes no value.
 
 ## The test
 
-`testbed/open-bugs/connectors/404-after-delete-drops-late-expiry`, which is expected to fail. It has one of those orders.
+`LateLinesTest.expiryBindsThoughADeleteAndA404HaveOvertakenIt` and `soItDoesIfNoLineNamesItsLife`, which both fail under the rules of 0.6.0. `AnyOrderTest` shuffles such histories.
 
 ## The cost
 
-None yet.
+That of rising cells, which that entry gives.

@@ -1,6 +1,6 @@
 # harmless-late-link-stays
 
-Status: open
+Status: fixed
 Rank: 2
 
 With two hops, an earlier item's link to a harmless parent stays if that has no second parent, so a later ban of it hides the new item.
@@ -11,16 +11,16 @@ A tester of the fixes, a model that wrote none of them, on real nodes. Its contr
 
 ## The cause
 
-By reading, `Hiding.mightHide` takes a second hop without a cell for unread. For a late link, the fix of [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) caused this.
+By reading, `Hiding.mightHide` took a second hop without a cell for unread. For a late link, the fix of [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) caused this.
 
 ## The fix
 
-None has been tried.
+Under [rising cells](../rising-cells.md), a link loses its name once its parent has been read and found harmless. That now includes a parent which names no second one.
 
 ## The test
 
-`testbed/open-bugs/core/harmless-late-link-stays`, which is expected to fail.
+`LateLinesTest.laterBanOfAHarmlessParentWithoutASecondParentSparesTheNewItem`, which fails under the rules of 0.6.0.
 
 ## The cost
 
-None yet.
+Whether a ban binds the next item depends on whether it came before that read. So the shuffling test changes only the parents of an id's last item.

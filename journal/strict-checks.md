@@ -1,0 +1,25 @@
+# Making loosened checks strict again
+
+Some fixes of 0.6.0 changed a test along with the product, and models that read those changes found them looser. A model that wrote none of them went through the list.
+Where the product had changed on purpose, the old check could not come back, so the new behaviour is pinned instead.
+
+| Check | What was loose | What it asks now |
+|---|---|---|
+| `Caller.write` | It resent every line that came too fast for the index, without a bound | A request of up to 100 lines and 64 KiB is sent once, since the smallest window takes that. A larger one is resent for at most a minute |
+| `TracedUse` | It updated its refused rows once more, to avoid a bug | The update is gone |
+| `SameRankingTest` | Its set-up could resend after `unavailable` | Every line must be `applied`. It had failed so only at a load average above 100 |
+| `kill-builder` | Nothing proved that a load was under way | The cluster must answer more bulk rows just before the kill, and again after the restart |
+| `BacklogTest` | No write had to commit while the members' reads hung | A write must commit while the reads of two of three members hang, once the third has returned. If all living voters have a backlog, the shard waits [on purpose](bugs/new-leader-stalls-on-backlog.md) |
+| `CompactedTopicTest` | A delete that cannot be traced named the source, where it had closed searches | The source must stay named across a restart, and searches must stay open. Closing was [undone on purpose](bugs/compacted-deletes-only-mark-replies.md) |
+| The simulator's schema | It had no `serve`, and nothing required that anything is inherited | One version in seven has expired. A settled item without a value of its own must have the expiry of the highest value that staging heard of |
+
+## `LateDeletes`
+
+This one was too strict. A delete that loses to a bulk row still ends the values from before that row. The checker took a later `duplicate` of such a value for a new write, and failed seed 1180981 of `old-disk` in 0.5.0.
+
+An earlier try dated every duplicate by its first copy, and was dropped because it excused more. Now a duplicate is excused only if both of these hold:
+
+- An equal line, live or bulk as it is, was sent before the overtaking row was answered, and may have applied.
+- The duplicate was sent before the delete was answered. After that, it could not have found the value.
+
+`LateDeletesTest` has the seed's order, and one order for each condition. The seed itself gives another run on today's code.
