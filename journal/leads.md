@@ -87,7 +87,7 @@ These fixes are known to be partial, and what remains has no test:
 
 These checks were changed with the fixes of 0.6.0, and models that wrote no fix read them. Most of those that they found looser [are strict again](strict-checks.md). These are left:
 
-- `DebeziumTrial` is looser on availability than in 0.5.0: a row behind a snapshot may be withheld at once.
+- `DebeziumTrial` lets any change of a verdict behind a snapshot hide its item at once, and does not ask whether the snapshot had changed that row.
 - The simulator does not require that a banned link is inherited, though it does require that of an expiry. `AnyOrderTest` requires both. `LoneSources` no longer runs at level 3.
 - One case of `KeptToHideTest` is narrower, and the class is stricter.
 - As strict: `SourceGapsTest`, `KafkaReloadTest`, `TwoCopiesTest`, `RollingUpgradeTest`, `AuditTest`, `StaleRepliesTest`, `SystemRuntimeTest` and the checker of `freshet faults`.

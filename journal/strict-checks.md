@@ -11,6 +11,7 @@ Where the product had changed on purpose, the old check could not come back, so 
 | `kill-builder` | Nothing proved that a load was under way | The cluster must answer more bulk rows just before the kill, and again after the restart |
 | `BacklogTest` | No write had to commit while the members' reads hung | A write must commit while the reads of two of three members hang, once the third has returned. If all living voters have a backlog, the shard waits [on purpose](bugs/new-leader-stalls-on-backlog.md) |
 | `CompactedTopicTest` | A delete that cannot be traced named the source, where it had closed searches | The source must stay named across a restart, and searches must stay open. Closing was [undone on purpose](bugs/compacted-deletes-only-mark-replies.md) |
+| `DebeziumTrial` | A row behind a snapshot could be withheld at once | A group may be pending only once its change has waited the manual's three seconds, unless that is a delete |
 | The simulator's schema | It had no `serve`, and nothing required that anything is inherited | One version in seven has expired. A settled item without a value of its own must have the expiry of the highest value that staging heard of |
 
 ## `LateDeletes`

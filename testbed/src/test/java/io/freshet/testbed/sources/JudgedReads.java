@@ -27,10 +27,18 @@ final class JudgedReads {
    * Some changes of a row may wait behind a snapshot.
    *
    * @param newestStamp the highest of theirs and of the snapshot's row
+   * @param sentAtMillis when Debezium sent the first of them
    */
-  record Doubt(long newestStamp, boolean hasDelete) {
+  record Doubt(long newestStamp, boolean hasDelete, long sentAtMillis) {
+    /** A change that hides nothing makes its group pending only after it has waited so long. */
+    private static final long GRACE_MILLIS = 3000;
+
+    boolean mayWithhold() {
+      return hasDelete || System.currentTimeMillis() - sentAtMillis >= GRACE_MILLIS;
+    }
+
     Doubt and(Doubt other) {
-      return new Doubt(Math.max(newestStamp, other.newestStamp), hasDelete || other.hasDelete);
+      return new Doubt(Math.max(newestStamp, other.newestStamp), hasDelete || other.hasDelete, Math.min(sentAtMillis, other.sentAtMillis));
     }
   }
 
@@ -148,7 +156,7 @@ final class JudgedReads {
           stamp != null
               && stamp == PENDING
               && !table.equals(VERDICTS)
-              && doubtOn(table, id).isPresent();
+              && doubtOn(table, id).filter(Doubt::mayWithhold).isPresent();
       if (!isWithheld) {
         shown.put(
             table,

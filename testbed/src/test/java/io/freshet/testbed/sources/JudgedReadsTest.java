@@ -8,6 +8,7 @@ import io.freshet.testbed.sources.RowHistories.State;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -72,7 +73,7 @@ class JudgedReadsTest {
       histories.add(table, "a", Optional.of(new State(1, 2, false)));
       stamps.put(table, seen);
     }
-    JudgedReads.Doubt doubt = new JudgedReads.Doubt(1, hasDelete);
+    JudgedReads.Doubt doubt = new JudgedReads.Doubt(1, hasDelete, 0);
     JudgedReads judged =
         new JudgedReads(
             histories, true, (table, _) -> Optional.of(doubt).filter(_ -> table.equals(doubted)));
@@ -82,5 +83,12 @@ class JudgedReadsTest {
     judged.add("a", pending.equals("absent") ? Map.of() : stamps);
 
     assertThat(judged.wrongById().isEmpty()).isEqualTo(isRight);
+  }
+
+  @Test
+  void onlyADeleteMayWithholdItsRowBeforeItHasWaited() {
+    long notYet = Long.MAX_VALUE;
+    assertThat(new JudgedReads.Doubt(1, false, notYet).mayWithhold()).isFalse();
+    assertThat(new JudgedReads.Doubt(1, true, notYet).mayWithhold()).isTrue();
   }
 }
