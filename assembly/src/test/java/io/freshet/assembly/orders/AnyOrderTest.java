@@ -61,6 +61,17 @@ class AnyOrderTest {
         });
   }
 
+  /**
+   * Without lives a late value may count for the next item, so the records may differ. Whether the
+   * item is served still may not, unless that depends on which item a value is for.
+   */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = {"REQUIRED", "CHILDS_LINK"})
+  void linesWithoutLivesHideTheItemInEveryOrder(Way way) {
+    List<Configuration> both = List.of(way.configuration(false), way.configuration(true));
+    judge(HISTORIES, random -> Trial.drawWithoutLives(way, both.get(random.nextInt(2)), random));
+  }
+
   private static void judge(int histories, Function<Random, Trial> trials) {
     Map<String, Integer> counts = new TreeMap<>();
     Map<String, Trial> shortest = new TreeMap<>();

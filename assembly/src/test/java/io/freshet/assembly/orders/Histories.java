@@ -16,20 +16,27 @@ final class Histories {
   private final Way way;
   private final boolean hasLookups;
   private final Random random;
+  private final boolean namesLives;
   private final boolean restartsVersions;
   private final int[] versions = new int[Way.SECOND_HOP + 1];
   private final List<Line> lines = new ArrayList<>();
 
-  private Histories(Way way, boolean hasLookups, Random random) {
+  private Histories(Way way, boolean hasLookups, boolean namesLives, Random random) {
     this.way = way;
     this.hasLookups = hasLookups;
     this.random = random;
-    this.restartsVersions = random.nextBoolean();
+    this.namesLives = namesLives;
+    this.restartsVersions = namesLives && random.nextBoolean();
   }
 
-  /** The lines in the order in which their sources said them. */
-  static List<Line> draw(Way way, boolean hasLookups, Random random) {
-    Histories history = new Histories(way, hasLookups, random);
+  /**
+   * The lines in the order in which their sources said them.
+   *
+   * @param namesLives false if the lines will be sent without their lives. Versions then go on, each
+   *     life has its creation and its delete, and no parent changes
+   */
+  static List<Line> draw(Way way, boolean hasLookups, boolean namesLives, Random random) {
+    Histories history = new Histories(way, hasLookups, namesLives, random);
     for (int life = 1, lives = 2 + random.nextInt(2); life <= lives; life++) {
       history.live(life, life == lives);
     }
@@ -54,19 +61,19 @@ final class Histories {
       versions[Way.CATALOG] = versions[Way.NOTE] = versions[Way.SUBJECT] = 0;
     }
     Line first = Line.put(Way.CATALOG, life, ++versions[Way.CATALOG], Value.FINE);
-    lines.add(random.nextBoolean() ? first : first.as(Kind.CREATE));
+    lines.add((namesLives && random.nextBoolean()) ? first : first.as(Kind.CREATE));
     for (int group = Way.CATALOG; group <= Way.SUBJECT; group++) {
       for (int count = random.nextInt(group == Way.SUBJECT ? 4 : 2); count > 0; count--) {
         change(group, life, isLast);
       }
     }
     // A 404 keeps a link only if its parent hides the item at that time.
-    if (isLast && way.hasLink() && lines.stream().noneMatch(line -> isMissed(line, life))) {
+    if (isLast && namesLives && way.hasLink() && lines.stream().noneMatch(line -> isMissed(line, life))) {
       for (int count = random.nextInt(3); count > 0; count--) {
         lines.add(Line.put(Way.FIRST_HOP, 0, ++versions[Way.FIRST_HOP], parentsValue()));
       }
     }
-    if (random.nextInt(isLast ? 10 : 2) == 0) {
+    if (random.nextInt(isLast ? 10 : 2) == 0 || !(isLast || namesLives)) {
       lines.add(Line.of(Kind.DELETE, Way.CATALOG, life, ++versions[Way.CATALOG]));
     }
   }

@@ -50,7 +50,7 @@ final class Oracle {
           statedInThisLife(Way.SUBJECT).filter(line -> line.value() != null).isEmpty()
               ? "it lacks a required group"
               : null;
-      case SERVE, ONE_HOP, TWO_HOPS, PARENTS_TIME ->
+      case SERVE, SERVE_BESIDE_HIDE_WHEN, ONE_HOP, TWO_HOPS, PARENTS_TIME ->
           newest(of(Way.SUBJECT).filter(Line::isStated)).filter(this::hides).isPresent()
               ? "the last stated value has expired, or leads to a ban"
               : null;

@@ -12,6 +12,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Life;
 import io.freshet.model.Notice;
+import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
@@ -79,8 +80,8 @@ final class Run {
   void send(Line line, boolean settles) {
     if (line.life() == 0) {
       writeParent(line.group(), Value.CHANGING, line.version(), line.value());
-    } else {
-      write(line);
+    } else if (!write(line)) {
+      return;
     }
     sent.add(line);
     judge(false);
@@ -141,22 +142,27 @@ final class Run {
     // A lookup is asked for as long as its group is owed.
     for (Line line : sent) {
       if (line.kind() == Kind.NOT_FOUND && shard.owes(ID, line.group())) {
-        write(line);
+        var _ = write(line);
       }
     }
     shard.readParents(ID);
     judge(true);
   }
 
-  private void write(Line line) {
+  /** Says whether the line was taken. One that names no life may be refused as a late copy. */
+  private boolean write(Line line) {
     Life life = namesLives ? new Life(Version.of(line.life())) : null;
-    if (line.kind() == Kind.NOT_FOUND) {
-      write(line.as(Kind.ANNOUNCE));
+    if (line.kind() == Kind.NOT_FOUND && !write(line.as(Kind.ANNOUNCE))) {
+      return false;
     }
     WriteResult result = shard.write(changeOf(line).in(life), line.kind() == Kind.BULK);
+    if (!namesLives && result.outcome() == Outcome.INVALID) {
+      return false;
+    }
     if (isUpgraded && result.outcome().isFailure()) {
       throw new Broken("a sound line is refused", line + " gets " + result);
     }
+    return true;
   }
 
   private Change changeOf(Line line) {
@@ -189,7 +195,7 @@ final class Run {
     }
     return line.group() == Way.SUBJECT && way.hasLink()
         ? line.value().name()
-        : stateOrTime(line.value(), line.group() == Way.SUBJECT && way == Way.SERVE);
+        : stateOrTime(line.value(), line.group() == Way.SUBJECT && way.hasOwnTime());
   }
 
   private static Object stateOrTime(Value value, boolean isTime) {
@@ -233,11 +239,13 @@ final class Run {
     for (GroupSpec group : configuration.groups()) {
       Cell cell = record.row().cell(group.id());
       checkVersion(group, Version.max(cell.version(), cell.owed()));
-      if (group.link() == null) {
+      if (group.link() == null && namesLives) {
         checkMarks(group, cell, oracle);
       }
     }
-    checkParent(record, oracle);
+    if (namesLives) {
+      checkParent(record, oracle);
+    }
   }
 
   private void checkVersion(GroupSpec group, Version version) {

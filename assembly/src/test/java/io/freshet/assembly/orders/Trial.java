@@ -8,14 +8,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One order of a history, which must give the record that the sources' own order gives. */
-record Trial(Way way, Configuration configuration, List<Line> history, List<Trial.Step> steps) {
+record Trial(Way way, Configuration configuration, boolean namesLives, List<Line> history, List<Trial.Step> steps) {
   sealed interface Step {}
 
   /** A new history in a random order. */
   static Trial draw(Way way, Configuration configuration, Random random) {
     boolean hasLookups = configuration.group(Way.CATALOG).lookup() != null;
-    List<Line> history = Histories.draw(way, hasLookups, random);
-    return new Trial(way, configuration, history, sending(history, random));
+    List<Line> history = Histories.draw(way, hasLookups, true, random);
+    return new Trial(way, configuration, true, history, sending(history, random));
+  }
+
+  /** A new history whose lines name no lives. So the owner's lines keep their order. */
+  static Trial drawWithoutLives(Way way, Configuration configuration, Random random) {
+    boolean hasLookups = configuration.group(Way.CATALOG).lookup() != null;
+    List<Line> history = Histories.draw(way, hasLookups, false, random);
+    List<Step> steps = new ArrayList<>();
+    history.stream().filter(Trial::isOwners).forEach(line -> steps.add(new Send(line, true)));
+    sending(history.stream().filter(line -> !isOwners(line)).toList(), random)
+        .forEach(step -> steps.add(random.nextInt(steps.size() + 1), step));
+    return new Trial(way, configuration, false, history, steps);
+  }
+
+  private static boolean isOwners(Line line) {
+    return line.group() == Way.CATALOG;
   }
 
   private static List<Step> sending(List<Line> lines, Random random) {
@@ -50,7 +65,9 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
     int upgradeAt = 1 + random.nextInt(history.size());
     for (int at = 0; at < history.size(); at++) {
       Line line = history.get(at);
-      boolean isEarly = at < upgradeAt && (line.group() == Way.CATALOG || random.nextInt(4) > 0);
+      // That release forgot a harmless first child, so a late second one would bind in its place.
+      boolean mayBeLate = !isOwners(line) && way != Way.CHILDS_LINK;
+      boolean isEarly = at < upgradeAt && !(mayBeLate && random.nextInt(4) == 0);
       if (isEarly) {
         changed.add(new Send(line, true));
       }
@@ -84,7 +101,7 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
   Run.Broken broken() {
     try {
       String shuffled = recordOf(steps);
-      if (steps.contains(new Interrupt(Interruption.WITHDRAWAL))) {
+      if (!namesLives || steps.contains(new Interrupt(Interruption.WITHDRAWAL))) {
         return null;
       }
       String ordered = recordOf(inTheSourcesOrder());
@@ -98,6 +115,9 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
 
   private String recordOf(List<Step> order) {
     Run run = new Run(way, configuration, !order.contains(new Interrupt(Interruption.UPGRADE)));
+    if (!namesLives) {
+      run.omitLives();
+    }
     for (Step step : order) {
       switch (step) {
         case Send(Line line, boolean settles) -> run.send(line, settles);
@@ -138,7 +158,7 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
   private List<Trial> simpler() {
     List<Trial> trials = new ArrayList<>();
     trials.add(with(inTheSourcesOrder()));
-    IntStream.range(0, steps.size()).forEach(at -> trials.add(replacing(at, List.of())));
+    IntStream.range(0, steps.size()).filter(at -> namesLives || !isCreationOrDelete(steps.get(at))).forEach(at -> trials.add(replacing(at, List.of())));
     for (int at = 0; at < steps.size(); at++) {
       if (steps.get(at) instanceof Send(Line line, boolean settles)) {
         trials.add(replacing(at, List.of(new Send(line, true))));
@@ -146,6 +166,11 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
       }
     }
     return trials.stream().filter(trial -> !trial.steps.equals(steps)).toList();
+  }
+
+  private static boolean isCreationOrDelete(Step step) {
+    return step instanceof Send sent
+        && List.of(Line.Kind.CREATE, Line.Kind.DELETE).contains(sent.line().kind());
   }
 
   private Trial replacing(int at, List<Step> others) {
@@ -156,7 +181,7 @@ record Trial(Way way, Configuration configuration, List<Line> history, List<Tria
   }
 
   private Trial with(List<Step> others) {
-    return new Trial(way, configuration, history, others);
+    return new Trial(way, configuration, namesLives, history, others);
   }
 
   @Override

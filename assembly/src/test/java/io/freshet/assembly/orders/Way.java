@@ -11,6 +11,10 @@ import java.util.List;
 enum Way {
   HIDE_WHEN("{%s fields: {state: keyword, by: keyword}, hide_when: {state: [down]}}", ""),
   SERVE("{%s fields: {ends: timestamp, by: keyword}}", "serve: {until: subject.ends}"),
+  /** One group that has both a takedown and a time. Only the time ever hides. */
+  SERVE_BESIDE_HIDE_WHEN(
+      "{%s fields: {ends: timestamp, by: keyword}, hide_when: {by: [nobody]}}",
+      "serve: {until: subject.ends}"),
   REQUIRED("{%s required: true, fields: {state: keyword, by: keyword}}", ""),
   CHILDREN("{many: true, fields: {state: keyword, by: keyword}, hide_when: {state: [down]}}", ""),
   ONE_HOP("{%s fields: {channel: keyword, by: keyword}}", Way.CHANNEL),
@@ -62,6 +66,10 @@ enum Way {
 
   Configuration configuration(boolean hasLookups) {
     return Configuration.parse(yaml.replace("%s", hasLookups ? "lookup: {url: x}," : ""));
+  }
+
+  boolean hasOwnTime() {
+    return this == SERVE || this == SERVE_BESIDE_HIDE_WHEN;
   }
 
   boolean hasChildren() {
