@@ -88,7 +88,7 @@ class ExplainTest {
       }
 
       assertThat(node.command("explain", "expired").out())
-          .contains("inherited {\"ends\":\"2001-01-01T00:00:00Z\"} in rights", "freshet release");
+          .contains("inherited ends=2001-01-01T00:00:00Z in rights", "freshet release");
       assertThat(node.get("/v1/explain/unread").json().at("/groups/rights/inherited").toString())
           .isEqualTo("{\"unread\":true}");
       assertThat(node.get("/v1/explain/banned").json().at("/groups/credits/inherited").toString())
