@@ -32,8 +32,8 @@ final class Histories {
   /**
    * The lines in the order in which their sources said them.
    *
-   * @param namesLives false if the lines will be sent without their lives. Versions then go on, each
-   *     life has its creation and its delete, and no parent changes
+   * @param namesLives false if the lines will be sent without their lives. Versions then go on,
+   *     each life has its creation and its delete, and no parent changes
    */
   static List<Line> draw(Way way, boolean hasLookups, boolean namesLives, Random random) {
     Histories history = new Histories(way, hasLookups, namesLives, random);
@@ -68,7 +68,10 @@ final class Histories {
       }
     }
     // A 404 keeps a link only if its parent hides the item at that time.
-    if (isLast && namesLives && way.hasLink() && lines.stream().noneMatch(line -> isMissed(line, life))) {
+    if (isLast
+        && namesLives
+        && way.hasLink()
+        && lines.stream().noneMatch(line -> isMissed(line, life))) {
       for (int count = random.nextInt(3); count > 0; count--) {
         lines.add(Line.put(Way.FIRST_HOP, 0, ++versions[Way.FIRST_HOP], parentsValue()));
       }

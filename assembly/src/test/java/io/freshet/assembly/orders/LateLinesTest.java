@@ -105,7 +105,8 @@ class LateLinesTest {
   @Test
   void earlyLineOnATombstoneGivesTheOwnerNoNoticeAtItsVersion() {
     assertThat(
-            recordOf(Way.HIDE_WHEN, owner(1), delete(1), Line.put(NOTE, 2, 99, Value.FINE), owner(2)))
+            recordOf(
+                Way.HIDE_WHEN, owner(1), delete(1), Line.put(NOTE, 2, 99, Value.FINE), owner(2)))
         .contains("note=[ok, 2.99]");
   }
 

@@ -8,7 +8,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** One order of a history, which must give the record that the sources' own order gives. */
-record Trial(Way way, Configuration configuration, boolean namesLives, List<Line> history, List<Trial.Step> steps) {
+record Trial(
+    Way way,
+    Configuration configuration,
+    boolean namesLives,
+    List<Line> history,
+    List<Trial.Step> steps) {
   sealed interface Step {}
 
   /** A new history in a random order. */
@@ -158,7 +163,9 @@ record Trial(Way way, Configuration configuration, boolean namesLives, List<Line
   private List<Trial> simpler() {
     List<Trial> trials = new ArrayList<>();
     trials.add(with(inTheSourcesOrder()));
-    IntStream.range(0, steps.size()).filter(at -> namesLives || !isCreationOrDelete(steps.get(at))).forEach(at -> trials.add(replacing(at, List.of())));
+    IntStream.range(0, steps.size())
+        .filter(at -> namesLives || !isCreationOrDelete(steps.get(at)))
+        .forEach(at -> trials.add(replacing(at, List.of())));
     for (int at = 0; at < steps.size(); at++) {
       if (steps.get(at) instanceof Send(Line line, boolean settles)) {
         trials.add(replacing(at, List.of(new Send(line, true))));

@@ -262,7 +262,11 @@ final class Checker {
    * @param isUndue whether the record's expiry hides it, which only a query applies
    */
   private void isExactlyAt(
-      ItemHistory item, @Nullable ItemRecord record, long sequence, boolean strict, boolean isUndue) {
+      ItemHistory item,
+      @Nullable ItemRecord record,
+      long sequence,
+      boolean strict,
+      boolean isUndue) {
     Row row = plain(record);
     referee.require(
         row.sequence() <= sequence,
@@ -275,7 +279,8 @@ final class Checker {
     holdsTrueValues(item, row, true);
     referee.require(
         record == null
-            || (record.visibility() == visibilityOf(row, isUndue || (strict && Strict.hides(item.id)))
+            || (record.visibility()
+                    == visibilityOf(row, isUndue || (strict && Strict.hides(item.id)))
                 && Strict.hasTypesOf(strict, record.row())),
         Check.RECORDS_ARE_TRUE,
         "%s has the wrong visibility or types: %s",
@@ -345,7 +350,9 @@ final class Checker {
     }
     if (!lives.mayBeOfAnEarlierItem(answer, row) && !item.lateDeletes.mayHaveEnded(answer, row)) {
       // Only an earlier item's value may be cut down to its expiry and its link.
-      return cell.group() == Schema.QUALITY && Inheritance.isIn(row) && !(answer.change() instanceof Change.Announce)
+      return cell.group() == Schema.QUALITY
+              && Inheritance.isIn(row)
+              && !(answer.change() instanceof Change.Announce)
           ? Check.RECORDS_ARE_TRUE
           : brokenBy(cell, item.id, answer, served, check);
     }

@@ -74,7 +74,8 @@ final class LateDeletes {
 
   void answered(Answer answer) {
     Change change = answer.change();
-    Sent sent = ownersChanges.getOrDefault(change, deletes.getOrDefault(change, othersPuts.get(change)));
+    Sent sent =
+        ownersChanges.getOrDefault(change, deletes.getOrDefault(change, othersPuts.get(change)));
     if (sent != null && sent.answer == null) {
       sent.answer = answer;
     }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
@@ -8,7 +9,6 @@ import io.freshet.model.config.Configuration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import io.freshet.model.Cell;
 import org.jspecify.annotations.Nullable;
 
 /** The simulated cluster's groups, and the one value that belongs to each version. */

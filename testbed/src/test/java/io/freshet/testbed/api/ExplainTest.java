@@ -108,13 +108,15 @@ class ExplainTest {
           .contains("nothing in rights");
       assertThat(node.command("release", "banned", "--group", "creator").err())
           .contains("names the group to release");
-      assertThat(node.send("POST", "/v1/release/banned?group=credit", "").body()).contains("credits");
+      assertThat(node.send("POST", "/v1/release/banned?group=credit", "").body())
+          .contains("credits");
       assertThat(node.send("POST", "/v1/release/banned", "").status()).isEqualTo(400);
     }
   }
 
   private static int statusAfterRelease(Caller node, String id, String group) {
     JsonNode reply = node.send("POST", "/v1/release/%s?group=%s".formatted(id, group), "").json();
-    return node.get("/v1/items/%s?wait_for=%s".formatted(id, reply.get("token").asString())).status();
+    return node.get("/v1/items/%s?wait_for=%s".formatted(id, reply.get("token").asString()))
+        .status();
   }
 }

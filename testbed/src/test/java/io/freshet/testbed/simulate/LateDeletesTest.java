@@ -58,7 +58,11 @@ class LateDeletesTest {
   }
 
   private void overtakingRow() {
-    send(new Change.Put(ID, Schema.CATALOG, Version.of(11), Fields.EMPTY), true, Outcome.APPLIED, 11);
+    send(
+        new Change.Put(ID, Schema.CATALOG, Version.of(11), Fields.EMPTY),
+        true,
+        Outcome.APPLIED,
+        11);
   }
 
   private void lateDelete() {

@@ -85,7 +85,9 @@ final class ChangesBehindRows implements JudgedReads.Doubts, AutoCloseable {
         .flatMap(change ->
             events.stream()
                 .filter(change::mayBeOlderThan)
-                .map(copy -> new Doubt(Math.max(change.stamp, copy.stamp), change.op.equals("d"), change.sentAt)))
+                .map(copy ->
+                    new Doubt(
+                        Math.max(change.stamp, copy.stamp), change.op.equals("d"), change.sentAt)))
         .reduce(Doubt::and);
   }
 

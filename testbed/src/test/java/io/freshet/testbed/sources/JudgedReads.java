@@ -38,7 +38,10 @@ final class JudgedReads {
     }
 
     Doubt and(Doubt other) {
-      return new Doubt(Math.max(newestStamp, other.newestStamp), hasDelete || other.hasDelete, Math.min(sentAtMillis, other.sentAtMillis));
+      return new Doubt(
+          Math.max(newestStamp, other.newestStamp),
+          hasDelete || other.hasDelete,
+          Math.min(sentAtMillis, other.sentAtMillis));
     }
   }
 

@@ -8,15 +8,16 @@ import io.freshet.model.Cell;
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
 import io.freshet.model.Fields;
-import io.freshet.model.Lineage;
-import io.freshet.model.Version;
-import io.freshet.model.json.Conversions;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
+import io.freshet.model.Life;
+import io.freshet.model.Lineage;
 import io.freshet.model.Row;
+import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.ChildrenJson;
+import io.freshet.model.json.Conversions;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.DueItems;
 import io.freshet.search.query.ItemLookup;
@@ -98,11 +99,7 @@ record Explanation(
   private void writeInherited(JsonGenerator out, GroupSpec group, Cell cell) {
     Fields fields = inheritedFields(group, cell);
     boolean isUnread = cell.marks().earlier().isUnread() || cell.hasLeftDebt();
-    Version takedown =
-        cell.marks().lineage().ended().stream()
-            .filter(Lineage.LastWrite::hides)
-            .map(Lineage.LastWrite::version)
-            .reduce(null, Version::max);
+    Version takedown = inheritedTakedown(group, cell);
     if (fields.equals(Fields.EMPTY) && !isUnread && takedown == null) {
       return;
     }
@@ -116,6 +113,24 @@ record Explanation(
     }
     writeVersion(out, "takedown", takedown);
     out.writeEndObject();
+  }
+
+  /** An earlier life's takedown is the cell's value until the present life has written one. */
+  private @Nullable Version inheritedTakedown(GroupSpec group, Cell cell) {
+    Life own = staged.cell(configuration.owner()).namedLife();
+    Fields value = cell.fields();
+    boolean isInCell =
+        own != null
+            && cell.namedLife() != null
+            && own.isAfter(cell.namedLife())
+            && value != null
+            && group.hasHideWhen()
+            && group.hides(value);
+    Version highest = isInCell ? cell.sourceVersion() : null;
+    for (Lineage.LastWrite write : cell.marks().lineage().ended()) {
+      highest = write.hides() ? Version.max(highest, write.version()) : highest;
+    }
+    return highest;
   }
 
   /** Release 0.6.0 kept them as the cell's value, where children have a list for each field. */
