@@ -1,9 +1,9 @@
 # mariadb-settings-lose-takedowns-unmarked
 
-Status: a limit
+Status: fixed
 Rank: 2
 
-With `log_bin_compress`, a cascade or an XA transaction that is rolled back, the topic differs from the database, and no reply says so.
+With `log_bin_compress`, a cascade or an XA transaction that was rolled back, the topic differed from the database, and no reply said so.
 
 ## Who found it, and how it showed
 
@@ -11,17 +11,18 @@ A tester, a model that wrote none of the code, with real MariaDB and Debezium.
 
 ## The cause
 
-MySQL and MariaDB do not log what a cascade does. Debezium skipped MariaDB's compressed rows, and sent a prepared transaction that was then rolled back.
+MariaDB, and MySQL before 9.6, do not log what a cascade does. Debezium skipped MariaDB's compressed rows, and sent a prepared transaction that was then rolled back.
+Freshet saw only the topic and Connect, so release 0.6.0 called this a limit.
 
 ## The fix
 
-None is possible in Freshet, which sees only the topic and Connect. Each of these leaves both exactly as a database without that change, or with a committed one, would.
-The manual names all three beside Debezium's own settings. A snapshot repairs the rows.
+With the source's login, `MySqlTables` finds the compressed log, MySQL's `PARTIAL_JSON` and the foreign keys. A new source is refused, and a running one gets a gap.
+No setting shows the XA transaction, so it is left to the comparison with the table.
 
 ## The test
 
-None, since no input of Freshet's differs.
+`DebeziumListTest.logThatDebeziumCannotReadIsRefused` and `cascadeIsRefusedUnlessTheServerLogsIt`.
 
 ## The cost
 
-None.
+A schema with cascades must replace them with triggers, or say `unchecked: true` and rely on the comparison.

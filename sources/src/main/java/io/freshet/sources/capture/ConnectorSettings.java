@@ -1,6 +1,8 @@
 package io.freshet.sources.capture;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import io.freshet.model.config.Names;
 import io.freshet.sources.sql.TableName;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 
 /**
  * A Debezium connector's settings, and what they say about a table: whether it is read, which
@@ -17,6 +20,13 @@ import java.util.regex.PatternSyntaxException;
  */
 public record ConnectorSettings(String name, Map<String, String> all) {
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
+  private static final CharMatcher PATTERN_SIGNS = CharMatcher.anyOf("*+?()[]{}|^");
+
+  /** A list of patterns that spells out no character which a topic's name cannot have. */
+  private static final Pattern PLAIN_LIST =
+      Pattern.compile("(?:[\\w.*+?()\\[\\]|^-]|\\\\[.dw]|\\$(?!\\w)|\\s*,\\s*)*+");
+
+  private static final String SCRIPTED_FILTER = "io.debezium.transforms.Filter";
   private static final String BY_TOPIC =
       "org.apache.kafka.connect.transforms.predicates.TopicNameMatches";
   private static final String REGEX_ROUTER = "org.apache.kafka.connect.transforms.RegexRouter";
@@ -39,6 +49,74 @@ public record ConnectorSettings(String name, Map<String, String> all) {
 
   public List<String> list(String key) {
     return LIST.splitToList(get(key, ""));
+  }
+
+  String subject() {
+    return "the connector " + Names.quote(name);
+  }
+
+  /** The last part of its class's name. Connect also takes that without its last word. */
+  String kind() {
+    return get("connector.class", "").replaceFirst(".*\\.", "").replaceFirst("Connector$", "")
+        + "Connector";
+  }
+
+  /** Whether it sends changes, and does not only copy rows. */
+  public boolean streams() {
+    return !get("snapshot.mode", "").equalsIgnoreCase("initial_only");
+  }
+
+  /** Whether it reads the table, and sends its events to this topic. */
+  boolean sends(TableName table, String topic) {
+    return reads(table) && routeOf(table).topic().equals(topic);
+  }
+
+  /**
+   * The tables that would go to a topic, as far as its name and these settings spell them out. Only
+   * the database knows those that a pattern takes in.
+   */
+  List<TableName> tablesNamedFor(String topic) {
+    String prefix = get("topic.prefix", "") + delimiter();
+    List<String> parts = Splitter.on(delimiter()).splitToList(topic);
+    Stream<String> ofTopic =
+        Stream.of(String.join(".", parts.subList(Math.max(0, parts.size() - 2), parts.size())));
+    Stream<String> spelled =
+        list("table.include.list").stream()
+            .filter(entry -> !PATTERN_SIGNS.matchesAnyOf(entry))
+            .map(entry -> entry.replace("\\", ""));
+    return Stream.concat(topic.startsWith(prefix) ? ofTopic : Stream.empty(), spelled)
+        .distinct()
+        .map(name -> Splitter.on('.').limit(2).splitToList(name))
+        .filter(name -> name.size() == 2)
+        .map(name -> new TableName(name.getFirst(), name.getLast()))
+        .filter(table -> routeOf(table).topic().equals(topic))
+        .toList();
+  }
+
+  /** Whether a router sends a table that its list spells out to this topic. */
+  public boolean routesTo(String topic) {
+    return tablesNamedFor(topic).stream()
+        .anyMatch(
+            table -> reads(table) && !topic.endsWith(table.schema() + delimiter() + table.name()));
+  }
+
+  /**
+   * Whether its settings alone show that no table's events go to this topic. Kafka Connect lists
+   * every topic that a connector has ever written, so it cannot tell.
+   */
+  public boolean sendsNothingTo(String topic) {
+    // A topic's name has an underscore for each character that Kafka does not allow.
+    boolean showsItsTable =
+        list("transforms").stream().noneMatch(this::isRouter)
+            && delimiter().equals(".")
+            && Stream.of("table", "schema", "database")
+                .allMatch(kind -> PLAIN_LIST.matcher(get(kind + ".include.list", "")).matches());
+    List<TableName> named = tablesNamedFor(topic);
+    return showsItsTable
+        && new TableSettings(this).areRoutesKnown()
+        && (named.isEmpty()
+            ? !topic.startsWith(get("topic.prefix", "") + ".")
+            : named.stream().noneMatch(this::reads));
   }
 
   /** Whether its lists of tables, schemas and databases let it read the table. */
@@ -74,11 +152,7 @@ public record ConnectorSettings(String name, Map<String, String> all) {
   /** Where the table's events go, if it is read. An unknown transform counts as no router. */
   public Route routeOf(TableName table) {
     String first = String.join(delimiter(), get("topic.prefix", ""), table.schema(), table.name());
-    return routeFrom(first.replaceAll("[^a-zA-Z0-9._-]", "_"));
-  }
-
-  Route routeFrom(String firstTopic) {
-    String topic = firstTopic;
+    String topic = first.replaceAll("[^a-zA-Z0-9._-]", "_");
     List<String> passed = new ArrayList<>();
     for (String transform : list("transforms")) {
       if (mayApply(transform, topic)) {
@@ -93,26 +167,52 @@ public record ConnectorSettings(String name, Map<String, String> all) {
     return get("transforms." + transform + ".type", "");
   }
 
-  /** Only a predicate on the topic's name keeps a transform from all of a table's events. */
+  boolean isRouter(String transform) {
+    return typeOf(transform).equals(REGEX_ROUTER) || TABLE_ROUTERS.contains(typeOf(transform));
+  }
+
+  /** The type of a transform's predicate; empty if it has none. */
+  String predicateOf(String transform) {
+    return ofPredicate(transform, "type");
+  }
+
+  private String ofPredicate(String transform, String key) {
+    return get("predicates." + get("transforms." + transform + ".predicate", "") + "." + key, "");
+  }
+
+  boolean isNegated(String transform) {
+    return Boolean.parseBoolean(get("transforms." + transform + ".negate", ""));
+  }
+
+  /** Whether the name of an event's topic decides if the transform applies. */
+  boolean isForSomeTopics(String transform) {
+    return predicateOf(transform).equals(BY_TOPIC) || !ownTopicsOf(transform).isEmpty();
+  }
+
+  /** Debezium's filter can name its topics without a predicate. */
+  private String ownTopicsOf(String transform) {
+    return typeOf(transform).equals(SCRIPTED_FILTER)
+        ? get("transforms." + transform + ".topic.regex", "")
+        : "";
+  }
+
+  /** Only a test of the topic's name keeps a transform from all of a table's events. */
   private boolean mayApply(String transform, String topic) {
-    String predicate = "predicates." + get("transforms." + transform + ".predicate", "");
-    if (!get(predicate + ".type", "").equals(BY_TOPIC)) {
-      return true;
-    }
     try {
-      return Pattern.matches(get(predicate + ".pattern", ""), topic)
-          != Boolean.parseBoolean(get("transforms." + transform + ".negate", ""));
+      return (ownTopicsOf(transform).isEmpty() || Pattern.matches(ownTopicsOf(transform), topic))
+          && (!predicateOf(transform).equals(BY_TOPIC)
+              || Pattern.matches(ofPredicate(transform, "pattern"), topic) != isNegated(transform));
     } catch (PatternSyntaxException e) {
       return true;
     }
   }
 
   private String routed(String transform, String topic) {
-    String type = typeOf(transform);
-    if (!type.equals(REGEX_ROUTER) && !TABLE_ROUTERS.contains(type)) {
+    if (!isRouter(transform)) {
       return topic;
     }
-    String keys = "transforms." + transform + (type.equals(REGEX_ROUTER) ? "." : ".topic.");
+    String keys =
+        "transforms." + transform + (typeOf(transform).equals(REGEX_ROUTER) ? "." : ".topic.");
     try {
       Matcher matcher = Pattern.compile(get(keys + "regex", "")).matcher(topic);
       return matcher.matches() ? matcher.replaceFirst(get(keys + "replacement", "")) : topic;

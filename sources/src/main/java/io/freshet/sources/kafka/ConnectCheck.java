@@ -13,12 +13,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
@@ -33,11 +34,15 @@ final class ConnectCheck {
     CapturedTables tables() {
       return new CapturedTables(settings);
     }
+
+    ConnectorSettings named() {
+      return new ConnectorSettings(name, settings);
+    }
   }
 
   private final HttpService.Address address;
 
-  /** The writers that {@link #losses} last found running. */
+  /** The writers that {@link #runningWriters} last found running. */
   private volatile Set<String> lastWriters = Set.of();
 
   /**
@@ -160,11 +165,7 @@ final class ConnectCheck {
       throws IOException {
     List<Connector> all = connectors(new HttpService(address, secrets));
     return Maps.toMap(
-        topics,
-        topic ->
-            writersAmong(all, topic).stream()
-                .map(writer -> new ConnectorSettings(writer.name(), writer.settings()))
-                .toList());
+        topics, topic -> writersAmong(all, topic).stream().map(Connector::named).toList());
   }
 
   /** The writers that take a snapshot at each start. A Connect that is away shows none. */
@@ -274,8 +275,18 @@ final class ConnectCheck {
                 : second >= taken.millis() / 1000));
   }
 
-  /** One that has given way to a running one is that of a database which has since moved. */
+  /** One that has ceased to send a topic's table counts only if no other has taken that over. */
   private static List<Connector> writersAmong(List<Connector> all, String topic) {
+    List<Connector> present =
+        presentOrPastWriters(
+            all.stream().filter(each -> !each.named().sendsNothingTo(topic)).toList(), topic);
+    return present.stream().anyMatch(Connector::isRunning)
+        ? present
+        : presentOrPastWriters(all, topic);
+  }
+
+  /** One that has given way to a running one is that of a database which has since moved. */
+  private static List<Connector> presentOrPastWriters(List<Connector> all, String topic) {
     List<Connector> writing =
         all.stream()
             .filter(each -> each.isRunning() && each.writtenTopics().contains(topic))
@@ -294,6 +305,7 @@ final class ConnectCheck {
         all.stream()
             .filter(each ->
                 each.writtenTopics().contains(topic)
+                    || each.named().routesTo(topic)
                     || (each.tables().captures(topic)
                         && each.tables().prefix().length() == longestPrefix))
             .toList();
@@ -317,36 +329,37 @@ final class ConnectCheck {
                 "the connector " + Names.quote(writer.name()) + " is not running",
                 "read its status in Kafka Connect, and restart or resume it"));
       }
-      problems.addAll(DebeziumSettings.losses(writer.name(), writer.settings(), topic));
     }
     return problems;
   }
 
   /**
-   * The settings under which the running writers of these topics lose changes.
+   * As {@link #settingsOf}, for the writers that run.
    *
-   * @throws IOException also if none runs
+   * @throws IOException also if a topic has none
    */
-  List<Problem> losses(Secrets secrets, List<String> topics) throws IOException {
+  Map<String, List<ConnectorSettings>> runningWriters(Secrets secrets, List<String> topics)
+      throws IOException {
     List<Connector> all = connectors(new HttpService(address, secrets));
-    Set<Problem> losses = new LinkedHashSet<>();
-    Set<String> names = new HashSet<>();
+    Map<String, List<ConnectorSettings>> writers = new LinkedHashMap<>();
     for (String topic : topics) {
-      List<Connector> running =
-          writersAmong(all, topic).stream().filter(Connector::isRunning).toList();
+      List<ConnectorSettings> running =
+          writersAmong(all, topic).stream()
+              .filter(Connector::isRunning)
+              .map(Connector::named)
+              .toList();
       if (running.isEmpty()) {
         throw new IOException("no connector that writes " + topic + " is running");
       }
-      // One that only copies rows loses nothing beside one that streams.
-      List<Connector> streaming =
-          running.stream().filter(each -> DebeziumSettings.streams(each.settings())).toList();
-      streaming.forEach(each -> names.add(each.name()));
-      (streaming.isEmpty() ? running : streaming)
-          .forEach(
-              each -> losses.addAll(DebeziumSettings.losses(each.name(), each.settings(), topic)));
+      writers.put(topic, running);
     }
-    lastWriters = Set.copyOf(names);
-    return List.copyOf(losses);
+    lastWriters =
+        writers.values().stream()
+            .flatMap(List::stream)
+            .filter(ConnectorSettings::streams)
+            .map(ConnectorSettings::name)
+            .collect(Collectors.toUnmodifiableSet());
+    return writers;
   }
 
   /**

@@ -1,16 +1,13 @@
 package io.freshet.sources.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
 import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Secrets;
-import io.freshet.sources.support.Stored;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +24,8 @@ record ConnectWatch(KafkaSource source, Context context) {
   /** The settings are read in one of so many periods. */
   private static final int PERIODS_A_CHECK = 10;
 
-  void run(Failovers failovers, Secrets secrets) throws InterruptedException {
+  void run(Failovers failovers, Activity activity) throws InterruptedException {
+    Secrets secrets = activity.secrets();
     ConnectCheck connect = source.connectCheck;
     long lossyAt = 0;
     for (int due = 0; connect != null && source.isDebezium; due--, Thread.sleep(PERIOD)) {
@@ -39,7 +37,8 @@ record ConnectWatch(KafkaSource source, Context context) {
           }
           // Release 0.5.0 could not end such a gap, so until the finish only that command asks.
           lossyAt =
-              context.isSince06() && review(connect.losses(secrets, source.topics), lossyAt)
+              context.isSince06()
+                      && findings().review(source.upstream.ofConnectors(secrets), lossyAt, activity)
                   ? System.currentTimeMillis()
                   : 0;
           due = lossyAt == 0 ? PERIODS_A_CHECK : 0;
@@ -50,53 +49,16 @@ record ConnectWatch(KafkaSource source, Context context) {
     }
   }
 
-  /**
-   * Says whether the settings lose changes.
-   *
-   * @param lossyAt the time of the last look, if that found them to; else 0
-   */
-  private boolean review(List<Problem> losses, long lossyAt) throws InterruptedException {
-    List<Gap> found = unvouched(losses).stream().map(this::gapOf).toList();
-    for (Gap gap : found) {
-      context.gaps().add(gap);
-    }
-    List<Gap> open = context.gaps().of(source.name, Doubt.LOSSY_SETTINGS);
-    if (found.isEmpty() && !open.isEmpty()) {
-      Gap left =
-          Gap.of(
-                  Doubt.LOST_BY_SETTINGS,
-                  source.name,
-                  source.group.id(),
-                  "",
-                  "Debezium's former settings may have lost changes. Have it take a snapshot or, if they lost none, run `freshet sources resume %s`"
-                      .formatted(source.name))
-              .datedAt(lossyAt == 0 ? System.currentTimeMillis() : lossyAt);
-      context
-          .gaps()
-          .replace(
-              Proof.CLEAN_SCAN, open, left.withAccepted(open.stream().allMatch(Gap::accepted)));
-      // A snapshot may have been swept before this look.
-      context
-          .gaps()
-          .end(
-              Proof.RELOAD,
-              left.group(),
-              new SnapshotLog(source, context, () -> {}).mendedAmong(List.of(left)));
-    }
-    return !found.isEmpty();
-  }
-
-  /** The findings as one, unless there are none or an operator has vouched for just these. */
-  Optional<Problem> unvouched(List<Problem> losses) throws InterruptedException {
-    String vouched = losses.isEmpty() ? null : vouched(context, source.name).get();
-    return asOne(losses).filter(problem -> !gapOf(problem).cause().equals(vouched));
+  private Findings findings() {
+    return new Findings(source, context, Findings.Origin.CONNECTORS);
   }
 
   /** What its next look may open a gap for, unless the settings have one already. */
-  Optional<Problem> unreported(ConnectCheck connect) throws InterruptedException {
+  Optional<Problem> unreported() throws InterruptedException {
     try {
       return context.gaps().of(source.name, Doubt.LOSSY_SETTINGS).isEmpty()
-          ? unvouched(connect.losses(new Secrets(), source.topics))
+          ? findings()
+              .unvouched(source.upstream.ofConnectors(new Secrets()))
               .map(loss ->
                   new Problem(
                       loss.what(),
@@ -111,21 +73,6 @@ record ConnectWatch(KafkaSource source, Context context) {
     }
   }
 
-  static Optional<Problem> asOne(List<Problem> losses) {
-    return losses.stream()
-        .reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
-  }
-
-  private Gap gapOf(Problem loss) {
-    String text = loss.what() + "; " + loss.fix();
-    return Gap.of(
-        Doubt.LOSSY_SETTINGS,
-        source.name,
-        source.group.id(),
-        Hashing.farmHashFingerprint64().hashString(text, UTF_8).toString(),
-        "%s. If that is deliberate, run `freshet sources resume %s`".formatted(text, source.name));
-  }
-
   /**
    * Takes an operator's word for the doubts that Connect leaves, and says whether there were any.
    */
@@ -138,7 +85,7 @@ record ConnectWatch(KafkaSource source, Context context) {
             .toList();
     for (Gap gap : open) {
       if (gap.kind() == Doubt.LOSSY_SETTINGS) {
-        vouched(context, source.name).update(_ -> gap.cause());
+        findings().vouch(gap);
       }
       context.gaps().end(Proof.OPERATORS_WORD, gap.group(), List.of(gap));
     }
@@ -152,18 +99,13 @@ record ConnectWatch(KafkaSource source, Context context) {
       Optional<Problem> loss =
           connect == null || !source.isDebezium || context.isSince06()
               ? Optional.empty()
-              : unvouched(connect.losses(new Secrets(), source.topics));
+              : findings().unvouched(source.upstream.ofConnectors(new Secrets()));
       if (loss.isPresent()) {
-        vouched(context, source.name).update(_ -> gapOf(loss.get()).cause());
+        findings().vouch(findings().gapOf(loss.get()));
       }
       return loss.isPresent();
     } catch (IOException | InvalidInputException _) {
       return false;
     }
-  }
-
-  /** The cause of the gap whose settings are deliberate. */
-  static Stored<String> vouched(Context context, String source) {
-    return new Stored<>(context.metadata(), "sources/vouched-settings/" + source, String.class);
   }
 }

@@ -36,7 +36,6 @@ import io.freshet.sources.support.Settings;
 import io.freshet.sources.support.Statements;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -213,7 +212,13 @@ public final class KafkaSource implements Source {
     reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
     connectCheck = block.get("connect").isGiven() ? new ConnectCheck(block.get("connect")) : null;
-    upstream = new Upstream(block, topics, tables, connectCheck);
+    upstream =
+        new Upstream(
+            name,
+            block,
+            topics,
+            connectCheck,
+            Upstream.listFor(block, tables, reader.values.mapping(), filled, ofItems));
     comparisons =
         upstream.login() != null && connectCheck != null
             ? Schedule.of(block.get("database"))
@@ -390,24 +395,8 @@ public final class KafkaSource implements Source {
     if (lacksLives) {
       throw block.error(LACK_OF_LIVES.what() + "; " + LACK_OF_LIVES.fix());
     }
-    boolean servesAnyway = Settings.text(block.get("on_gap"), "").equals("serve");
-    Optional<Problem> loss =
-        ConnectWatch.asOne(mayAsk && !servesAnyway ? knownLosses() : List.of());
-    if (loss.isPresent()) {
-      throw block.error(
-          "%s; %s. If that is deliberate, give the source `on_gap: serve`, and then run `freshet sources resume %s`"
-              .formatted(loss.get().what(), loss.get().fix(), name));
-    }
-  }
-
-  private List<Problem> knownLosses() {
-    try {
-      return connectCheck == null || !isDebezium
-          ? List.of()
-          : connectCheck.losses(new Secrets(), topics);
-    } catch (IOException | InvalidInputException _) {
-      // A Connect that is away must not stop a change. The running source keeps asking.
-      return List.of();
+    if (mayAsk) {
+      upstream.requireLosslessConnectors();
     }
   }
 
@@ -485,7 +474,10 @@ public final class KafkaSource implements Source {
         Task.light(
             "kafka-connect-" + name,
             activity,
-            () -> new ConnectWatch(this, cluster).run(failovers, activity.secrets()));
+            () -> new ConnectWatch(this, cluster).run(failovers, activity));
+    Task databaseWatch =
+        Task.light(
+            "kafka-database-" + name, activity, new DatabaseWatch(this, cluster, activity)::run);
     Task firstRead = Task.heavy("kafka-first-" + name, activity, () -> first.follow(sweeper));
     return () -> {
       firstRead.close();
@@ -493,6 +485,7 @@ public final class KafkaSource implements Source {
       asking.close();
       connectWatch.close();
       taskWatch.close();
+      databaseWatch.close();
       mending.close();
       respelling.close();
       sweeps.interrupt();
@@ -533,9 +526,7 @@ public final class KafkaSource implements Source {
     if (lacksLives) {
       problems.add(LACK_OF_LIVES);
     }
-    if (connectCheck != null) {
-      problems.addAll(connectCheck.check(secrets, topics));
-    }
+    problems.addAll(upstream.check(secrets));
     return problems;
   }
 
@@ -551,7 +542,8 @@ public final class KafkaSource implements Source {
 
   @Override
   public void requireCheckedAfter(@Nullable Source earlier, boolean mayAsk) {
-    upstream.requireCheckedAfter(earlier instanceof KafkaSource kafka ? kafka.upstream : null);
+    upstream.requireCheckedAfter(
+        earlier instanceof KafkaSource kafka ? kafka.upstream : null, mayAsk);
   }
 
   @Override
@@ -561,7 +553,7 @@ public final class KafkaSource implements Source {
       obstacles.add(LACK_OF_LIVES);
     }
     if (closesForAGap && isDebezium && connectCheck != null) {
-      new ConnectWatch(this, context).unreported(connectCheck).ifPresent(obstacles::add);
+      new ConnectWatch(this, context).unreported().ifPresent(obstacles::add);
     }
     return obstacles;
   }

@@ -33,7 +33,7 @@ public final class SavedSnapshots {
     Map<String, SnapshotLog.Table> tables =
         SnapshotLog.tablesUnder(context.metadata(), SnapshotLog.prefixOf(source, group.id()));
     ChildTables children = ChildTables.stored(context, group.id()).get();
-    String vouched = ConnectWatch.vouched(context, source).get();
+    String vouched = Findings.vouched(context, source).get();
     HistoryRows.Ends ends = HistoryRows.Ends.stored(context, group.id()).get();
     if (tables.isEmpty() && children == null && vouched == null && ends == null) {
       return Optional.empty();
@@ -62,7 +62,7 @@ public final class SavedSnapshots {
     }
     String vouched = saved.vouched();
     if (vouched != null) {
-      ConnectWatch.vouched(context, source).update(_ -> vouched);
+      Findings.vouched(context, source).update(_ -> vouched);
     }
     Long givenUp = saved.givenUp();
     if (givenUp != null) {

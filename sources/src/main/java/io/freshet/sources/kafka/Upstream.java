@@ -1,15 +1,32 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.collect.Maps;
+import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.capture.CaptureCheck;
+import io.freshet.sources.capture.ConnectorSettings;
+import io.freshet.sources.capture.LossySettings;
+import io.freshet.sources.capture.Objection;
 import io.freshet.sources.capture.SourceTables;
+import io.freshet.sources.capture.UsedColumns;
+import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.ReadOnlyLogin;
 import io.freshet.sources.sql.TableName;
 import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.Secrets;
+import io.freshet.sources.support.Settings;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +37,13 @@ public final class Upstream {
   private static final String BOTH =
       "connect: {url: \"http://connect:8083\"} for Kafka Connect, and database: {url: ..., user: ..., password: ...} for a read-only login";
 
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final String name;
   private final Setting block;
+  private final CaptureCheck list;
   private final boolean isDebezium;
   private final List<String> topics;
-  private final List<String> tables;
   private final @Nullable ConnectCheck connect;
   private final @Nullable ReadOnlyLogin login;
   private final boolean isWaived;
@@ -32,7 +52,13 @@ public final class Upstream {
    * @param block the source's entry
    */
   Upstream(
-      Setting block, List<String> topics, List<String> tables, @Nullable ConnectCheck connect) {
+      String name,
+      Setting block,
+      List<String> topics,
+      @Nullable ConnectCheck connect,
+      CaptureCheck list) {
+    this.name = name;
+    this.list = list;
     this.block = block;
     isDebezium = block.json().path("format").asString("").equals("debezium");
     for (String key : List.of("database", "unchecked")) {
@@ -41,10 +67,30 @@ public final class Upstream {
       }
     }
     this.topics = topics;
-    this.tables = tables;
     this.connect = connect;
     login = block.get("database").isGiven() ? new ReadOnlyLogin(block.get("database")) : null;
-    isWaived = block.get("unchecked").flagOr(false);
+    isWaived = list.isWaived();
+  }
+
+  /** What the lists need to know of a source. */
+  static CaptureCheck listFor(
+      Setting block,
+      List<String> tables,
+      JsonMapping mapping,
+      GroupSpec filled,
+      Configuration all) {
+    // Only an item's other groups end with the item's own row.
+    List<String> ownerTopics =
+        filled.id() == all.owner() || filled.link() != null
+            ? List.of()
+            : all.sourcesOf(requireNonNull(all.group(all.owner()))).stream()
+                .flatMap(it -> KafkaSource.topicsIn(requireNonNull(all.sources().get(it))).stream())
+                .toList();
+    return new CaptureCheck(
+        UsedColumns.of(mapping, !filled.many()),
+        tables,
+        ownerTopics,
+        block.get("unchecked").flagOr(false));
   }
 
   /** The source's {@code database}; null if it has none. */
@@ -73,7 +119,7 @@ public final class Upstream {
             new Problem(
                 connect == null
                     ? "Debezium's settings are unchecked. It loses changes unless its connector has "
-                        + DebeziumSettings.needed()
+                        + LossySettings.needed()
                     : "its topics are not compared with the database, so a change that Debezium does not send goes unnoticed",
                 "give the source "
                     + BOTH
@@ -85,7 +131,7 @@ public final class Upstream {
   }
 
   /** A source that is in force without a check or a waiver goes on, with the topics that it has. */
-  void requireCheckedAfter(@Nullable Upstream earlier) {
+  void requireCheckedAfter(@Nullable Upstream earlier, boolean mayAsk) {
     boolean goesOn =
         earlier != null && !earlier.isAccountedFor() && earlier.topics.containsAll(topics);
     if (!isAccountedFor() && !goesOn) {
@@ -94,6 +140,150 @@ public final class Upstream {
               + BOTH
               + ". To trust the topics without them, give the source `unchecked: true`");
     }
+    if (isDebezium && mayAsk) {
+      requireListedAfter(earlier != null && earlier.isDebezium ? earlier : null);
+    }
+  }
+
+  /**
+   * Refuses only what this change brings about. The running source judges the rest, and an operator
+   * may have vouched for it. A server that is away refuses nothing.
+   */
+  private void requireListedAfter(@Nullable Upstream earlier) {
+    boolean isNewLogin =
+        earlier == null
+            || !earlier.block.get("database").json().equals(block.get("database").json());
+    if (earlier != null
+        && !isNewLogin
+        && earlier.topics.equals(topics)
+        && earlier.list.equals(list)) {
+      return;
+    }
+    Secrets secrets = new Secrets();
+    List<Objection> found = new ArrayList<>(look(secrets, list, topics, isNewLogin));
+    if (earlier != null) {
+      List<Objection> known = look(secrets, earlier.list, earlier.topics, false);
+      // A loss that only the new login shows would close searches at once.
+      found.removeIf(each -> known.contains(each) && !(isNewLogin && each.isLoss()));
+    }
+    requireNoLossAmong(found);
+    List<Problem> unlisted =
+        unwaived(found).stream()
+            .filter(each -> each.kind() == Objection.Kind.UNLISTED)
+            .map(Objection::asProblem)
+            .toList();
+    if (!unlisted.isEmpty()) {
+      throw block.error(
+          secrets.redact(unlisted.stream().map(Problem::toString).collect(joining(". Also, ")))
+              + ". To go on in spite of that, give the source `unchecked: true`");
+    }
+  }
+
+  /** All that the servers show now, but for the connectors' losses, which have their own check. */
+  private List<Objection> look(
+      Secrets secrets, CaptureCheck check, List<String> read, boolean isNewLogin) {
+    List<Objection> found = new ArrayList<>();
+    try {
+      Map<String, List<ConnectorSettings>> writers = writersOf(secrets, read);
+      check.ofConnectors(writers).stream().filter(each -> !each.isLoss()).forEach(found::add);
+      found.addAll(ofDatabase(secrets, check, writers));
+    } catch (SQLException e) {
+      if (Database.isRefusal(e) && isNewLogin) {
+        throw block.get("database").error(secrets.redact(unreadable(e).asProblem().toString()));
+      }
+    } catch (IOException | InvalidInputException _) {
+      // The running source keeps asking, and only its node needs to have the secrets.
+    }
+    return found;
+  }
+
+  /** Refuses a source whose running connectors lose changes. One that is away refuses nothing. */
+  void requireLosslessConnectors() {
+    List<Objection> found;
+    try {
+      found = connect == null || !isDebezium ? List.of() : ofConnectors(new Secrets());
+    } catch (IOException | InvalidInputException _) {
+      return;
+    }
+    requireNoLossAmong(found);
+  }
+
+  private void requireNoLossAmong(List<Objection> found) {
+    Optional<Problem> loss = Findings.lossAmong(found);
+    if (loss.isPresent() && !Settings.text(block.get("on_gap"), "").equals("serve")) {
+      throw block.error(
+          "%s. If that is deliberate, give the source `on_gap: serve`, and then run `freshet sources resume %s`"
+              .formatted(loss.get(), name));
+    }
+  }
+
+  /** What {@code sources check} says. */
+  List<Problem> check(Secrets secrets) {
+    List<Problem> problems =
+        new ArrayList<>(connect == null ? List.of() : connect.check(secrets, topics));
+    List<Objection> found = new ArrayList<>();
+    try {
+      Map<String, List<ConnectorSettings>> writers = writersOf(secrets, topics);
+      found.addAll(list.ofConnectors(writers));
+      try {
+        found.addAll(ofDatabase(secrets, list, writers));
+      } catch (SQLException | InvalidInputException e) {
+        found.add(unreadable(e));
+      }
+    } catch (IOException | InvalidInputException _) {
+      // The first problem says why Connect does not answer.
+    }
+    // Only envelopes are judged by the lists.
+    unwaived(found).stream()
+        .filter(each -> isDebezium || each.isLoss())
+        .forEach(each -> problems.add(each.asProblem()));
+    return problems;
+  }
+
+  /** A waiver covers what is merely not listed, and no known loss. */
+  List<Objection> unwaived(List<Objection> objections) {
+    return objections.stream()
+        .filter(each -> !isWaived || each.kind() != Objection.Kind.UNLISTED)
+        .toList();
+  }
+
+  static Objection unreadable(Exception failure) {
+    return Objection.unseen(
+        "cannot check the database: " + Activity.describe(failure),
+        "check the url, user and password under database");
+  }
+
+  /**
+   * @throws IOException also if a topic has no connector that runs
+   */
+  List<Objection> ofConnectors(Secrets secrets) throws IOException {
+    return list.ofConnectors(requireNonNull(connect).runningWriters(secrets, topics));
+  }
+
+  /**
+   * @throws IOException if the source has {@code connect}, and a topic has no connector that runs
+   */
+  List<Objection> ofDatabase(Secrets secrets) throws IOException, SQLException {
+    return ofDatabase(
+        secrets,
+        list,
+        connect == null ? writersOf(secrets, topics) : connect.runningWriters(secrets, topics));
+  }
+
+  private List<Objection> ofDatabase(
+      Secrets secrets, CaptureCheck check, Map<String, List<ConnectorSettings>> writers)
+      throws SQLException {
+    if (login == null) {
+      return List.of();
+    }
+    try (Connection connection = login.connect(secrets, PATIENCE)) {
+      return check.ofDatabase(connection, writers);
+    }
+  }
+
+  private Map<String, List<ConnectorSettings>> writersOf(Secrets secrets, List<String> read)
+      throws IOException {
+    return connect == null ? Maps.toMap(read, _ -> List.of()) : connect.settingsOf(secrets, read);
   }
 
   /**
@@ -104,9 +294,6 @@ public final class Upstream {
    */
   public Map<String, List<TableName>> tables(Connection connection, Secrets secrets)
       throws SQLException, IOException {
-    return SourceTables.find(
-        connection,
-        connect == null ? Maps.toMap(topics, _ -> List.of()) : connect.settingsOf(secrets, topics),
-        tables);
+    return SourceTables.find(connection, writersOf(secrets, topics), list.listed());
   }
 }

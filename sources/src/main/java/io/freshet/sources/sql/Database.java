@@ -209,6 +209,11 @@ public final class Database {
     return failure.getSQLState() != null && failure.getSQLState().startsWith("22");
   }
 
+  /** Whether the server refused a login, or what it asked for, as it would again. */
+  public static boolean isRefusal(SQLException failure) {
+    return failure.getSQLState() != null && failure.getSQLState().matches("(28|3D|42).*");
+  }
+
   /** Whether a result had more bytes than its connection allows. */
   public static boolean isTooLarge(SQLException failure) {
     return PSQLState.COMMUNICATION_ERROR.getState().equals(failure.getSQLState());

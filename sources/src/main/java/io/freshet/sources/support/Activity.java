@@ -9,8 +9,10 @@ import io.micrometer.core.instrument.Tags;
 import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
@@ -41,6 +43,7 @@ public final class Activity {
   private final String name;
   private final String kind;
   private final Secrets secrets = new Secrets();
+  private final Map<String, List<String>> findings = new TreeMap<>();
   private final Counter changes;
   private final Counter problems;
   private State state = new State("starting", "");
@@ -48,7 +51,6 @@ public final class Activity {
   private BooleanSupplier hasWorkLeft = () -> false;
   private @Nullable Long currentAsOfNanos;
   private @Nullable Relay relay;
-  private List<String> findings = List.of();
   private String problem = "";
   private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
   private long loggedAt = System.nanoTime() - LOG_GAP_NANOS;
@@ -177,13 +179,17 @@ public final class Activity {
     relay = new Relay(known.ranUntilNanos(), shown(known.trouble()));
   }
 
-  /** Replaces the problems that status shows although the source's changes flow. */
-  public synchronized void found(List<String> problemsNow) {
-    findings = problemsNow.stream().map(this::shown).toList();
+  /**
+   * Replaces one check's problems. Status shows them although the source's changes flow.
+   *
+   * @param check any name that tells it from the others
+   */
+  public synchronized void found(String check, List<String> problemsNow) {
+    findings.put(check, problemsNow.stream().map(this::shown).toList());
   }
 
   public synchronized List<String> findings() {
-    return findings;
+    return findings.values().stream().flatMap(List::stream).toList();
   }
 
   private String shown(String text) {

@@ -53,7 +53,7 @@ final class CapturedMySql implements CapturedDatabase {
             set sql_log_bin = 0;
             create database %s character set utf8mb4;
             create user %s identified by '%s';
-            grant all on *.* to %2$s;
+            grant all on *.* to %2$s with grant option;
             """
                 .formatted(DATABASE, USER, password));
     process.start(

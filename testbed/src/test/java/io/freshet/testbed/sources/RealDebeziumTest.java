@@ -43,7 +43,7 @@ class RealDebeziumTest {
       database.execute(
           "create table items (id text primary key, title text); insert into items values ('a')");
       String topic = "checked.public.items";
-      String address = ", connect: {url: \"%s/\"}".formatted(connect.url());
+      String address = ", unchecked: true, connect: {url: \"%s/\"}".formatted(connect.url());
       broker.createTopic(topic, 1);
       broker.createTopic("routed", 1);
       Run unchecked = check(topic, "");
@@ -63,10 +63,12 @@ class RealDebeziumTest {
 
       Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
       connect.capture("checked", database, settings);
-      assertThat(check(topic, address).succeeded().out()).isEqualTo("No problems found.\n");
+      assertThat(check(topic, address).succeeded().out())
+          .matches("Note: .*unchecked: true.*\nNo problems found.\n");
 
       settings.put("errors.tolerance", "all");
       settings.put("snapshot.select.statement.overrides", "public.other, public.items");
+      settings.put("table.include.list", "public.items");
       settings.put("transforms", "flat, route");
       settings.put("transforms.flat.type", "io.debezium.transforms.ExtractNewRecordState");
       settings.put("transforms.route.type", "org.apache.kafka.connect.transforms.RegexRouter");
@@ -76,9 +78,10 @@ class RealDebeziumTest {
       database.execute("insert into items values ('b')");
       Rig.eventually(() ->
           assertThat(fixes(check("routed", address)))
-              .containsExactly("set errors.tolerance=none", "take 'flat' out of transforms"));
-      assertThat(fixes(check(topic, address)))
-          .contains("take the table out of snapshot.select.statement.overrides");
+              .containsExactly(
+                  "set errors.tolerance=none",
+                  "take the table out of snapshot.select.statement.overrides",
+                  "take 'flat' out of transforms"));
       connect.remove("checked");
     }
   }

@@ -1,19 +1,18 @@
-package io.freshet.sources.kafka;
+package io.freshet.sources.capture;
 
-import com.google.common.base.Splitter;
-import io.freshet.model.config.Names;
-import io.freshet.sources.stream.Source.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The settings of a Debezium connector under which it loses changes, and no event shows it. */
-final class DebeziumSettings {
+/**
+ * The settings of a Debezium connector under which it loses changes, and no event shows it. An
+ * operator vouches for findings by their words, so those must stay as they are.
+ */
+public final class LossySettings {
   private static final String CONVERTER = "value.converter";
-  private static final String SELECTS = "snapshot.select.statement.overrides";
   private static final String SKIPS_UNREADABLE = "a change that cannot be read is skipped";
-  private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
 
   /**
    * @param unset the value that counts if the connector names none
@@ -33,9 +32,9 @@ final class DebeziumSettings {
     }
   }
 
-  private static final String JSON = "org.apache.kafka.connect.json.JsonConverter";
-  private static final String AVRO = "io.confluent.connect.avro.AvroConverter";
-  private static final String PROTOBUF = "io.confluent.connect.protobuf.ProtobufConverter";
+  static final String JSON = "org.apache.kafka.connect.json.JsonConverter";
+  static final String AVRO = "io.confluent.connect.avro.AvroConverter";
+  static final String PROTOBUF = "io.confluent.connect.protobuf.ProtobufConverter";
   private static final String DEFAULT_FOR_NULL = "a column's default is sent in place of NULL";
 
   private static final Rule JSON_NULLS =
@@ -71,16 +70,10 @@ final class DebeziumSettings {
               "it is served in place of a large value that did not change",
               "__debezium_unavailable_value"));
 
-  private static final Map<String, String> LOSSES_BY_TRANSFORM =
-      Map.of(
-          "io.debezium.transforms.ExtractNewRecordState", "drops truncations and log positions",
-          "io.debezium.transforms.Filter", "drops events",
-          "org.apache.kafka.connect.transforms.Filter", "drops events");
-
-  private DebeziumSettings() {}
+  private LossySettings() {}
 
   /** The settings whose defaults lose changes, each with the value that it needs. */
-  static String needed() {
+  public static String needed() {
     return rulesFor(Map.of()).stream()
         .filter(rule -> !rule.allows(rule.unset()))
         .map(Rule::wanted)
@@ -102,46 +95,32 @@ final class DebeziumSettings {
     return rules;
   }
 
+  /** Whether this class is the judge of a setting's value. */
+  static boolean judges(String key) {
+    return Stream.concat(RULES.stream(), Stream.of(JSON_NULLS, REGISTRY_NULLS, PROTOBUF_NULLS))
+        .anyMatch(rule -> rule.key().equals(key));
+  }
+
   /** It quotes no value but those that it judges, since others are passwords. */
-  static List<Problem> losses(String connector, Map<String, String> settings, String topic) {
-    String subject = "the connector " + Names.quote(connector);
-    List<Problem> problems = new ArrayList<>();
-    for (Rule rule : rulesFor(settings)) {
-      String value = settings.get(rule.key());
+  static List<Objection> in(ConnectorSettings connector) {
+    List<Objection> losses = new ArrayList<>();
+    for (Rule rule : rulesFor(connector.all())) {
+      String value = connector.all().get(rule.key());
       if (!rule.allows(value == null ? rule.unset() : value)) {
         String has =
             value == null ? " does not set " + rule.key() : " has " + rule.key() + "=" + value;
-        problems.add(new Problem(subject + has + ", so " + rule.loss(), "set " + rule.wanted()));
+        losses.add(
+            Objection.loss(
+                connector.subject() + has + ", so " + rule.loss(), "set " + rule.wanted()));
       }
     }
-    if (!streams(settings)) {
-      problems.add(
-          new Problem(
-              subject + " has snapshot.mode=initial_only, so no change is sent after the snapshot",
+    if (!connector.streams()) {
+      losses.add(
+          Objection.loss(
+              connector.subject()
+                  + " has snapshot.mode=initial_only, so no change is sent after the snapshot",
               "set snapshot.mode=initial"));
     }
-    for (String table : LIST.split(settings.getOrDefault(SELECTS, ""))) {
-      if (topic.endsWith("." + table)) {
-        problems.add(
-            new Problem(
-                subject + " has its own query for " + table + ", so a snapshot may lack rows",
-                "take the table out of " + SELECTS));
-      }
-    }
-    for (String transform : LIST.split(settings.getOrDefault("transforms", ""))) {
-      String type = settings.getOrDefault("transforms." + transform + ".type", "").strip();
-      String loss = LOSSES_BY_TRANSFORM.get(type);
-      if (loss != null) {
-        problems.add(
-            new Problem(
-                subject + " has the transform " + type + ", which " + loss,
-                "take " + Names.quote(transform) + " out of transforms"));
-      }
-    }
-    return problems;
-  }
-
-  static boolean streams(Map<String, String> settings) {
-    return !settings.getOrDefault("snapshot.mode", "").strip().equalsIgnoreCase("initial_only");
+    return losses;
   }
 }

@@ -1,0 +1,54 @@
+package io.freshet.sources.kafka;
+
+import io.freshet.model.InvalidInputException;
+import io.freshet.sources.capture.Objection;
+import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.Activity;
+import io.freshet.sources.support.Context;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Holds a running source's server and tables against the list, about once a minute. */
+record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
+  private static final Duration PERIOD = Duration.ofSeconds(50);
+  private static final Duration IN_TROUBLE = Duration.ofSeconds(5);
+
+  void run() throws InterruptedException {
+    Findings findings = new Findings(source, context, Findings.Origin.DATABASE);
+    if (source.upstream.login() == null) {
+      // A login that has been taken away may have left a gap.
+      if (source.isDebezium && context.isSince07()) {
+        var _ = findings.review(List.of(), 0, activity);
+      }
+      return;
+    }
+    Optional<Problem> lastLoss = Optional.empty();
+    long lossyAt = 0;
+    while (true) {
+      boolean isSettled = false;
+      try {
+        List<Objection> found = source.upstream.ofDatabase(activity.secrets());
+        Optional<Problem> loss = Findings.lossAmong(found);
+        // What cannot be seen may still lose changes, so it ends no gap.
+        boolean isWhole = found.stream().noneMatch(it -> it.kind() == Objection.Kind.UNSEEN);
+        // A connector alters its publication just after its start, so a loss must be seen twice.
+        if (loss.isPresent() ? loss.equals(lastLoss) : isWhole) {
+          boolean isLossy = findings.review(found, lossyAt, activity);
+          lossyAt = isLossy ? System.currentTimeMillis() : 0;
+          isSettled = !isLossy && isWhole;
+        } else {
+          findings.show(found, activity);
+        }
+        lastLoss = loss;
+      } catch (SQLException | InvalidInputException e) {
+        findings.show(List.of(Upstream.unreadable(e)), activity);
+      } catch (IOException _) {
+        // The source is behind while its connector does not run, and says why.
+      }
+      Thread.sleep(isSettled ? PERIOD : IN_TROUBLE);
+    }
+  }
+}
