@@ -25,6 +25,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Copies of cases](copies-of-cases.md) | Which testers' scripts had to change after a fix, and how? |
 | [Room in the test run](room-in-ci.md) | How was the full run shortened? Two builds side by side, and more JVMs. |
 | **The target** | |
+| [Where the time goes](where-the-time-goes.md) | What do 900 million items on 384 machines wait for? The load waits for CPU and each shard's slowest machine, and everything else for other machines. |
 | [The main job](main-job-and-target.md) | What is timed? The worst source's freshness during a bulk load, and changes a second for each core. |
 | [Tuning the peer](tuning-the-peer.md) | How is OpenSearch set up for a fair comparison? Every doubt goes in its favour. |
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
