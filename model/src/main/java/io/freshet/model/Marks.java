@@ -1,7 +1,9 @@
 package io.freshet.model;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.freshet.model.Change.Place;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -40,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * @param correctedAt if the value corrects that of a database's event, where the event stood
  * @param takenOver whether another writer has written the cell since a PostgreSQL source last did
  * @param earlier the highest writes that the cell does not hold, as far as they can hide its item
+ * @param lastStated for each {@link Unstated} field of the value, the highest version that has
+ *     stated it
  */
 public record Marks(
     @Nullable Version given,
@@ -65,7 +69,8 @@ public record Marks(
     @Nullable Version passedOver,
     @Nullable Place correctedAt,
     boolean takenOver,
-    EarlierWrites earlier) {
+    EarlierWrites earlier,
+    Map<Integer, Version> lastStated) {
   /**
    * A group's value or debt, which a delete above {@code aliveAt} shows to be an earlier item's.
    *
@@ -130,7 +135,8 @@ public record Marks(
   private static final int HAS_CORRECTED_AT = 16777216;
   private static final int TAKEN_OVER = 33554432;
   static final int HAS_EARLIER = 67108864;
-  private static final int KNOWN_FLAGS = 27;
+  private static final int HAS_LAST_STATED = 134217728;
+  private static final int KNOWN_FLAGS = 28;
 
   /** Where the last event of the value's row stood, which tells a sweep whose row it is. */
   public @Nullable Place rowAt() {
@@ -232,6 +238,12 @@ public record Marks(
     return is == takenOver ? this : with(draft -> draft.takenOver = is);
   }
 
+  public Marks withLastStated(Map<Integer, Version> byField) {
+    return byField.equals(lastStated)
+        ? this
+        : with(draft -> draft.lastStated = ImmutableSortedMap.copyOf(byField));
+  }
+
   public Marks withEarlier(EarlierWrites writes) {
     return writes.equals(earlier) ? this : with(draft -> draft.earlier = writes);
   }
@@ -286,6 +298,7 @@ public record Marks(
         | (passedOver != null ? HAS_PASSED_OVER : 0)
         | (correctedAt != null ? HAS_CORRECTED_AT : 0)
         | (takenOver ? TAKEN_OVER : 0)
+        | (lastStated.isEmpty() ? 0 : HAS_LAST_STATED)
         | (earlier.isEmpty() ? 0 : HAS_EARLIER)
         | (known.gaps().isEmpty() ? 0 : HAS_GAPS);
   }
@@ -345,6 +358,10 @@ public record Marks(
     if (!earlier.isEmpty()) {
       earlier.writeTo(out);
     }
+    if (!lastStated.isEmpty()) {
+      out.varint(lastStated.size());
+      lastStated.forEach((field, version) -> version.writeTo(out.varint(field)));
+    }
   }
 
   /** How many bytes {@link #writeTo} writes. */
@@ -398,6 +415,13 @@ public record Marks(
     }
     read.seenAt = (flags & HAS_SEEN_AT) != 0 ? in.varint() : 0;
     read.earlier = (flags & HAS_EARLIER) != 0 ? EarlierWrites.readFrom(in) : EarlierWrites.NONE;
+    if ((flags & HAS_LAST_STATED) != 0) {
+      ImmutableSortedMap.Builder<Integer, Version> byField = ImmutableSortedMap.naturalOrder();
+      for (int left = in.varint32(); left > 0; left--) {
+        byField.put(in.varint32(), Version.readFrom(in));
+      }
+      read.lastStated = byField.buildOrThrow();
+    }
     read.takenOver = (flags & TAKEN_OVER) != 0;
     read.known = new KnownFields(width, gaps);
     read.replayed = (flags & REPLAYED) != 0;
@@ -433,6 +457,7 @@ public record Marks(
     draft.correctedAt = correctedAt;
     draft.takenOver = takenOver;
     draft.earlier = earlier;
+    draft.lastStated = lastStated;
     change.accept(draft);
     return draft.build();
   }
@@ -462,6 +487,7 @@ public record Marks(
     @Nullable Place correctedAt;
     boolean takenOver;
     EarlierWrites earlier = EarlierWrites.NONE;
+    Map<Integer, Version> lastStated = Map.of();
 
     Marks build() {
       return new Marks(
@@ -488,7 +514,8 @@ public record Marks(
           passedOver,
           correctedAt,
           takenOver,
-          earlier);
+          earlier,
+          lastStated);
     }
   }
 }

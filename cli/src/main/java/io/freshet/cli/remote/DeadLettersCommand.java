@@ -89,7 +89,7 @@ public final class DeadLettersCommand extends CommandGroup {
     @Override
     protected int run(FreshetClient client) {
       Request request = Request.of("POST", PATH + "/replay", source).with("as_new", asNew);
-      JsonNode replay = inSteps(client, request, position);
+      JsonNode replay = untilNoneGoes(client, request);
       print(
           replay,
           _ ->
@@ -100,6 +100,19 @@ public final class DeadLettersCommand extends CommandGroup {
                       + replay.path("remaining")
                       + " still cannot be used."));
       return replay.path("remaining").asLong() == 0 ? 0 : 1;
+    }
+
+    /** A letter may wait for another of its item's, which a later step replays. */
+    private JsonNode untilNoneGoes(FreshetClient client, Request request) {
+      long replayed = 0;
+      while (true) {
+        JsonNode pass = inSteps(client, request, position);
+        long gone = pass.path("replayed").asLong();
+        replayed += gone;
+        if (gone == 0 || pass.path("remaining").asLong() == 0) {
+          return pass.asObject().put("replayed", replayed);
+        }
+      }
     }
   }
 

@@ -116,7 +116,8 @@ final class EarlierCellLines {
             null,
             null,
             false,
-            Marks.NONE.earlier());
+            Marks.NONE.earlier(),
+            Marks.NONE.lastStated());
     Cell cell =
         new Cell(
             group.id(),

@@ -116,6 +116,9 @@ public final class BlockReader {
       marks =
           marks.withReplaced(marks.replaced().stream().map(Marks.Replaced::renumbered).toList());
     }
+    if (!marks.lastStated().isEmpty()) {
+      marks = marks.withLastStated(saved.renumber(marks.lastStated(), group));
+    }
     KnownFields known =
         old == null || value == null || group.many()
             ? KnownFields.AS_IN_VALUE

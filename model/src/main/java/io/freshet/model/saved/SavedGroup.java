@@ -5,6 +5,7 @@ import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.KnownFields;
+import io.freshet.model.Version;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -60,6 +61,18 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
       }
     }
     return Fields.of(values);
+  }
+
+  /** Without the fields that have been removed. */
+  Map<Integer, Version> renumber(Map<Integer, Version> byField, GroupSpec group) {
+    Map<Integer, Version> renumbered = new HashMap<>();
+    byField.forEach((id, version) -> {
+      FieldSpec field = group.field(fields.getOrDefault(id, ""));
+      if (field != null) {
+        renumbered.put(field.id(), version);
+      }
+    });
+    return renumbered;
   }
 
   boolean hasTheIdsOf(GroupSpec group) {

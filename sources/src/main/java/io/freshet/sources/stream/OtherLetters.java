@@ -27,9 +27,9 @@ final class OtherLetters {
     harmless.clear();
   }
 
-  /** Takes note of letters on the page that are done, or are known to be no takedowns. */
-  void forget(List<Letter> some) {
-    harmless.addAll(some);
+  /** Takes note of a letter on the page that is known to be no takedown. */
+  void forget(Letter letter) {
+    harmless.add(letter);
   }
 
   /**

@@ -62,28 +62,6 @@ record Replay(
 
   Result run(List<Letter> page) throws InterruptedException {
     others.turnTo(page);
-    Result first = runOnce(page);
-    // A later letter may have overtaken the one that kept a partial event back.
-    Set<Target> advanced = new HashSet<>();
-    first.done().stream()
-        .filter(one -> !one.withholdsNothing())
-        .forEach(one -> advanced.add(one.target()));
-    List<Letter> again =
-        page.stream()
-            .filter(one -> !one.withholdsNothing() && advanced.contains(one.target()))
-            .filter(one -> !first.done().contains(one) && !first.keptAnew().contains(one))
-            .toList();
-    if (again.isEmpty()) {
-      return first;
-    }
-    others.forget(first.done());
-    Result second = runOnce(again);
-    return new Result(
-        Stream.concat(first.done().stream(), second.done().stream()).toList(),
-        Stream.concat(first.keptAnew().stream(), second.keptAnew().stream()).toList());
-  }
-
-  private Result runOnce(List<Letter> page) throws InterruptedException {
     List<List<Attempt>> rounds = new ArrayList<>();
     Map<Target, Integer> counts = new HashMap<>();
     Multiset<Letter> open = HashMultiset.create();
@@ -93,7 +71,7 @@ record Replay(
     for (Attempt attempt : attempts) {
       Version hold = attempt.letter().placeholder();
       if (source.mayBeHalfOfAnUpdate(attempt.reading())) {
-        others.forget(List.of(attempt.letter()));
+        others.forget(attempt.letter());
         if (hold != null) {
           ofDeletes.add(hold.part(Placeholders.STAMP));
         }

@@ -43,14 +43,28 @@ final class Omissions {
   static Decision decide(Step step, Change change, Function<Change, Decision> rules) {
     Change.Valued value = (Change.Valued) change.stated();
     Unstated unstated = requireNonNull(value.fields().unstated());
-    Decision decision = rules.apply(change.around(withoutNote(value)));
+    Decision decision =
+        rules.apply(change.around(with(value, LateStatements.asStored(step, value, unstated))));
     GroupSpec group = step.configuration().group(change.group());
     Row after = decision.row();
-    String refusal =
-        group == null || after == null
-            ? null
-            : new Omissions(step, group).refusal(change, value, unstated, after.cell(group.id()));
-    return refusal == null ? decision : Decision.invalid(refusal);
+    if (group == null || after == null) {
+      return decision;
+    }
+    Omissions omissions = new Omissions(step, group);
+    Cell cell = after.cell(group.id());
+    String refusal = omissions.refusal(change, value, unstated, cell);
+    if (refusal != null) {
+      return Decision.invalid(refusal);
+    }
+    // A database's log brings no change after a later one.
+    boolean mayHaveOvertaken =
+        !omissions.isReply(value)
+            && !(change.lifeless() instanceof Change.Placed placed && placed.log() != null)
+            && cell.hasRow()
+            && !Objects.equals(cell.version(), omissions.before.version());
+    return mayHaveOvertaken
+        ? LateStatements.marking(omissions.before, unstated, decision)
+        : decision;
   }
 
   private @Nullable String refusal(
@@ -93,15 +107,17 @@ final class Omissions {
             || (before.namedLife() != null && !before.namedLife().equals(after.namedLife())));
   }
 
-  /**
-   * A reply is the source's whole present state, so no earlier version adds to it. A replay is sent
-   * only after its item's earlier letters.
-   */
+  /** A reply is the source's whole present state, so no earlier version adds to it. */
+  private boolean isReply(Change.Valued value) {
+    return group.derive() != null
+        || value instanceof Change.Fetched
+        || value instanceof Change.Found;
+  }
+
+  /** A replay is sent only after its item's earlier letters. */
   private boolean passesAnUnreadVersion(Change change, Change.Valued value) {
-    boolean isReply =
-        group.derive() != null || value instanceof Change.Fetched || value instanceof Change.Found;
     return before.owed() != null
-        && !isReply
+        && !isReply(value)
         && !(change.unplaced() instanceof Change.Replay)
         && !before.owed().equals(value.version())
         && !Holds.holdsOnlyWhatWasRead(before);
@@ -123,8 +139,7 @@ final class Omissions {
     return (group.hides(was) && !group.hides(is)) || Hiding.outlasting(step, group).contains(field);
   }
 
-  private static Change withoutNote(Change.Valued value) {
-    Fields fields = value.fields().noting(null);
+  private static Change with(Change.Valued value, Fields fields) {
     return switch (value) {
       case Change.Put it -> new Change.Put(it.id(), it.group(), it.version(), fields);
       case Change.Amend it -> new Change.Amend(it.id(), it.group(), it.version(), fields);

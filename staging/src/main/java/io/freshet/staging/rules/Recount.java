@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.Cell;
 import io.freshet.model.Child;
 import io.freshet.model.ChildList;
@@ -68,6 +69,7 @@ record Recount(Step step, GroupSpec group, UnaryOperator<Version> counting) {
             Objects.equals(stated, cell.version()) ? marks.given() : stated,
             debtFalls ? cell.highestShown() : marks.shown())
         .withPassedOver(counted(marks.passedOver()))
+        .withLastStated(Maps.transformValues(marks.lastStated(), counting::apply))
         .withEarlier(marks.earlier().withVersions(counting))
         .withRemnantOf(counted(marks.remnantOf()))
         .withFloorOfLeftDebt(counted(marks.floorOfLeftDebt()))

@@ -101,9 +101,13 @@ public final class WriteRules {
 
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
-    return Omissions.areIn(change)
-        ? Omissions.decide(step, change, this::decideAsStated)
-        : decideAsStated(change);
+    Decision decision =
+        Omissions.areIn(change)
+            ? Omissions.decide(step, change, this::decideAsStated)
+            : decideAsStated(change);
+    return decision.outcome() == Outcome.SUPERSEDED
+        ? LateStatements.after(step, change, decision)
+        : decision;
   }
 
   private Decision decideAsStated(Change change) {

@@ -115,7 +115,7 @@ class UnreadHistoriesTest extends KafkaFixture {
 
     registry.catchUp();
     restart(configuration(format, ""));
-    rig.sources.replay("events", new DeadLetter.Selection(null, "", Integer.MAX_VALUE)).join();
+    replayAsTheCommandDoes();
     assertThat(revealed).isEmpty();
     for (int seed = 0; seed < SEEDS; seed++) {
       List<Step> history = histories.get("late" + seed);
@@ -129,6 +129,14 @@ class UnreadHistoriesTest extends KafkaFixture {
             .isEqualTo(!isHiddenAfter("late" + seed, history.size()));
       }
     }
+  }
+
+  private void replayAsTheCommandDoes() {
+    var all = new DeadLetter.Selection(null, "", Integer.MAX_VALUE);
+    long replayed;
+    do {
+      replayed = rig.sources.replay("events", all).join().replayed();
+    } while (replayed > 0);
   }
 
   private String describe(String id) {
@@ -184,12 +192,10 @@ class UnreadHistoriesTest extends KafkaFixture {
               fits ? kind : Kind.PARTIAL,
               random.nextInt(3) == 0,
               random.nextBoolean(),
-              KEYLESS && !isDebezium && encoding != Encoding.JSON && random.nextInt(6) == 0));
+              !isDebezium && encoding != Encoding.JSON && random.nextInt(6) == 0));
     }
     return history;
   }
-
-  private static final boolean KEYLESS = false;
 
   private boolean hasUnnamedEvent(String id) {
     return id.startsWith("late")
