@@ -25,6 +25,10 @@ public enum Doubt {
   PADDED_IDS("ids:padded", false),
   /** An id is taken down in one of its spellings, and served in the other. */
   PADDED_TAKEDOWN("ids:padded-takedown", true),
+  /** A takedown names an id without an item, and staging is searched for its other spellings. */
+  OTHER_SPELLINGS("ids:other-spellings", false),
+  /** A table has several rows for an id, though its group takes one. */
+  SECOND_ROWS("second-rows", false),
   /** An item may have the values of a deleted one with its id. */
   REUSED_IDS("reused-ids", false),
   /** The same after lives were named, since the values that were stored before have none. */
@@ -96,6 +100,9 @@ public enum Doubt {
       case UNDECIDED -> new Rule(Closes.NONE, Proof.RELOAD, Proof.OPERATORS_WORD);
       // A reload may spell the ids as before.
       case PADDED_IDS -> new Rule(Closes.NONE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
+      case OTHER_SPELLINGS -> new Rule(Closes.NONE, Proof.CLEAN_SCAN);
+      // No event lifts a takedown meanwhile, and a reload would bring the same rows.
+      case SECOND_ROWS -> new Rule(Closes.NONE, Proof.OPERATORS_WORD);
       case PADDED_TAKEDOWN ->
           new Rule(Closes.THOSE_THAT_DECIDE, Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
       // Without lives, a reload does not say which item a row is of.

@@ -25,6 +25,8 @@ final class NewSettings {
               text -> text.findValues("paths").stream().anyMatch(it -> it.has("absent_is_null"))),
           ofASource("paths/key_pattern"),
           ofASource("database"), //
+          ofASource("exact_ids"),
+          ofASource("shared_ids"),
           ofASource("unchecked"));
 
   private NewSettings() {}

@@ -2,6 +2,7 @@ package io.freshet.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.OtherSpellings;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -187,12 +188,22 @@ final class Deployment implements Running {
   private Connector startConnector(String name) {
     Source source = blocks.source(name);
     Activity activity = new Activity(name, source.kind(), meters);
-    Running connector = source.start(context, activity, errands);
+    Context watched = context;
+    List<Task> spellings = new ArrayList<>();
+    for (GroupSpec group : source.groups()) {
+      if (OtherSpellings.concerns(context.configuration(), group)) {
+        OtherSpellings others = new OtherSpellings(context, activity, group, source.mayIgnoreCaseOfIds(group));
+        watched = others.watching(watched);
+        spellings.add(Task.heavy("spellings-" + name, activity, others::watch));
+      }
+    }
+    Running connector = source.start(watched, activity, errands);
     Task proofs =
         Task.light("proofs-" + name, activity, () -> new CatchingUp(context).answer(activity));
     return new Connector(
         activity,
         () -> {
+          spellings.forEach(Task::close);
           proofs.close();
           connector.close();
         });

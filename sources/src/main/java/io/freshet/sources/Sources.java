@@ -3,6 +3,7 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.freshet.sources.rows.GroupWriters;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
@@ -115,11 +116,11 @@ public final class Sources implements AutoCloseable {
   public static CompletableFuture<Void> admit(@Nullable Configuration present, Configuration next) {
     Map<String, JsonNode> earlier = present == null ? Map.of() : present.sources();
     return CompletableFuture.runAsync(
-        () ->
-            new Blocks(next)
-                .sources.forEach((name, source) ->
-                    source.requireSoundAfter(
-                        earlier.getOrDefault(name, MissingNode.getInstance()))),
+        () -> {
+          new Blocks(next).sources.forEach((name, source) ->
+              source.requireSoundAfter(earlier.getOrDefault(name, MissingNode.getInstance())));
+          GroupWriters.requireNoNewFault(present, next, /* isSince07= */ false);
+        },
         Thread::startVirtualThread);
   }
 
@@ -128,6 +129,7 @@ public final class Sources implements AutoCloseable {
       @Nullable Configuration present, Configuration next) {
     return CompletableFuture.runAsync(
         () -> {
+          GroupWriters.requireNoNewFault(present, next, /* isSince07= */ true);
           Map<String, Source> earlier = present == null ? Map.of() : new Blocks(present).sources;
           new Blocks(next)
               .sources.forEach(
@@ -152,6 +154,7 @@ public final class Sources implements AutoCloseable {
       Collection<Source> all = new Blocks(first).sources.values();
       all.forEach(source -> source.requireDecidable(mayAsk));
       all.forEach(source -> source.requireCheckedAfter(null, mayAsk));
+      GroupWriters.requireNoNewFault(null, first, /* isSince07= */ true);
       return Optional.empty();
     } catch (InvalidInputException refusal) {
       return Optional.of(refusal);

@@ -49,7 +49,7 @@ final class ChildEvents {
     }
   }
 
-  private static ItemId keyOf(Stream<JsonNode> columns) {
+  static ItemId keyOf(Stream<JsonNode> columns) {
     return ItemId.of(
         Child.keyOf(
             columns

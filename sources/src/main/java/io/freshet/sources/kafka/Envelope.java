@@ -3,6 +3,7 @@ package io.freshet.sources.kafka;
 import static io.freshet.sources.kafka.Columns.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.sources.rows.Commit;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -80,7 +81,12 @@ final class Envelope {
     return op.equals(operation);
   }
 
-  private @Nullable JsonNode schemaOf(String column) {
+  /** The new row, or in a delete the old one. */
+  JsonNode row() {
+    return payload.path("after");
+  }
+
+  @Nullable JsonNode schemaOf(String column) {
     JsonNode found =
         RowValues.member(
             schema, JsonPointer.empty().appendProperty("after").appendProperty(column));
@@ -196,6 +202,43 @@ final class Envelope {
     return "";
   }
 
+  Commit commit() {
+    JsonNode source = payload.path("source");
+    long millis = LogPosition.count(source, "ts_ms");
+    String marked = text(payload.path("transaction").path("id"));
+    boolean isNamed = source.hasNonNull("txId") || source.hasNonNull("gtid");
+    return new Commit(
+        text(source.path("name")),
+        !marked.isEmpty() ? nameIn(marked) : transaction() + (isNamed ? "" : "@" + millis),
+        millis,
+        inLog.isInBinaryLog() ? inLog.position() : inLog.commit(),
+        marked.isEmpty() ? Commit.Kind.CHANGE : Commit.Kind.MARKED_CHANGE);
+  }
+
+  /**
+   * The transaction of a change in any table, or of a marker in the topic of transactions. It is
+   * null for any other record.
+   */
+  static @Nullable Commit commitOf(JsonNode event) {
+    JsonNode payload = payloadIn(event);
+    String status = text(payload.path("status"));
+    if (status.equals("BEGIN") || status.equals("END")) {
+      return new Commit(
+          "",
+          nameIn(text(payload.path("id"))),
+          LogPosition.count(payload, "ts_ms"),
+          0,
+          Commit.Kind.valueOf(status));
+    }
+    String op = text(payload.path("op"));
+    return OPS.contains(op) && !op.equals("r") ? new Envelope(event).commit() : null;
+  }
+
+  /** PostgreSQL's connector follows a transaction's number with each record's own position. */
+  private static String nameIn(String transactionId) {
+    return transactionId.replaceFirst("^(\\d+):\\d+$", "$1");
+  }
+
   Sent sent() {
     String connector = text(payload.path("source").path("name"));
     return new Sent(
@@ -206,13 +249,19 @@ final class Envelope {
 
   /** For a change whose old row is whole, a snapshot's row with that content; else null. */
   static byte @Nullable [] asOldRow(byte[] change) {
-    JsonNode event = Json.readExactTree(change);
-    JsonNode payload = payloadIn(event);
+    JsonNode payload = payloadIn(Json.readExactTree(change));
     // PostgreSQL makes up the old row of a delete, unless the table's identity is FULL.
     if (!payload.path("before").isObject()
         || (text(payload.path("op")).equals("d") && !payload.path("source").has("file"))) {
       return null;
     }
+    return asRow(change);
+  }
+
+  /** The same, whether or not the old row is whole. */
+  static byte[] asRow(byte[] change) {
+    JsonNode event = Json.readExactTree(change);
+    JsonNode payload = payloadIn(event);
     payload.asObject().put("op", "r").set("after", payload.path("before"));
     return Json.MAPPER.writeValueAsBytes(event);
   }
@@ -283,7 +332,7 @@ final class Envelope {
     return payload.at(path.pointer()).isNull();
   }
 
-  private boolean mayBeMadeUp(JsonNode value, String column) {
+  boolean mayBeMadeUp(JsonNode value, String column) {
     JsonNode ofColumn = schemaOf(column);
     return MADE_UP.contains(value.asString())
         || (ofColumn != null && value.equals(ofColumn.path("default")));

@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.RowFacts;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -44,6 +45,7 @@ final class EventReader {
   private final JsonMapping mapping;
   private final RecordKeys keys;
   final RowValues values;
+  final RowImage image;
   final TimeVersions times = new TimeVersions();
 
   /** Null unless the events are those of a child table. */
@@ -59,6 +61,7 @@ final class EventReader {
     this.mapping = mapping;
     this.keys = keys;
     values = new RowValues(configuration, mapping);
+    image = new RowImage(mapping);
     children = mapping.group().isOfChildRows() ? new ChildEvents() : null;
     group = mapping.group().id();
     owns = group == configuration.owner();
@@ -139,7 +142,7 @@ final class EventReader {
     return id != null && id.equals(idInKey(event.otherKey()));
   }
 
-  private @Nullable ItemId idInKey(byte @Nullable [] key) {
+  @Nullable ItemId idInKey(byte @Nullable [] key) {
     return orNull(() -> mapping.idOf(asRow(key)));
   }
 
@@ -171,6 +174,7 @@ final class EventReader {
     private boolean isOfNoItem;
     private String transaction = "";
     private long sentAt;
+    private RowFacts row = RowFacts.NONE;
 
     Decoding(KafkaEvent event) {
       this.event = event;
@@ -178,7 +182,7 @@ final class EventReader {
     }
 
     ReadEvent event() {
-      return new ReadEvent(event, place, traits, unsure, log, life, transaction, sentAt);
+      return new ReadEvent(event, place, traits, unsure, log, life, transaction, sentAt, row);
     }
 
     Rejection rejection(String reason) {
@@ -267,6 +271,7 @@ final class EventReader {
       transaction = envelope.transaction();
       sentAt = envelope.sentAt();
       isOfNoItem = envelope.isNull(mapping.id()) && !envelope.lacksOldRow();
+      row = image.read(envelope, event);
       note(envelope);
       if (envelope.is("t")) {
         throw new InvalidInputException(
@@ -300,6 +305,7 @@ final class EventReader {
                 : inLog.as(Kind.DELETE, log.numbering(), 0, log.images(), envelope.sent());
         return removal(id, version);
       }
+      image.requireTrueValues(envelope);
       Fields read = values.ofEnvelope(document, schema);
       Fields fields = children == null ? read : ChildEvents.checked(read, mapping.group());
       unsure = envelope.unsureNulls(mapping, event.keyChanged());

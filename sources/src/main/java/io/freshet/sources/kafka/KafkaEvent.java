@@ -233,6 +233,15 @@ record KafkaEvent(
             hole,
             past.mayOvertake(),
             false);
+    return with(found);
+  }
+
+  /** An event that was read apart from its stream, as one of this stream. */
+  KafkaEvent in(long stream) {
+    return with(new Past(stream, 0, 0, 0, Past.NO_HOLE, false, false));
+  }
+
+  private KafkaEvent with(Past found) {
     return new KafkaEvent(
         topic,
         partition,

@@ -2,6 +2,10 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.GroupWriters;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import io.freshet.sources.rows.SecondRows;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.freshet.model.FirstReadGaps;
@@ -69,10 +73,6 @@ public final class KafkaSource implements Source {
   private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern NO_VERSION =
       Pattern.compile("source\\.(file|pos|row|gtid|thread|server_id|txId|xmin|sequence)|ts_[mun]s");
-  private static final Problem LACK_OF_LIVES =
-      new Problem(
-          "Debezium's snapshots do not show that an id was used again, so a new item could get the values of a deleted one",
-          ReuseOfIds.REMEDY);
   private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
   private static final Map<String, String> DEFAULTS =
       Map.of(
@@ -122,11 +122,8 @@ public final class KafkaSource implements Source {
   /** The group of each source whose topics Debezium names alike, this one included. */
   final Map<String, Integer> ofItsDatabase = new TreeMap<>();
 
-  /**
-   * Whether it is Debezium's, fills the owner beside other groups, and cannot tell an id's items
-   * apart.
-   */
-  private final boolean lacksLives;
+  /** What its configuration must say about it, and does not. */
+  private final List<GroupWriters.Fault> faults;
 
   /** The fields that can hide an item, and that the delete of their row would empty. */
   final Set<Integer> liftedByRemoval;
@@ -139,6 +136,7 @@ public final class KafkaSource implements Source {
               .<String, Boolean>build()
               .asMap());
 
+  private final boolean hasExactIds;
   final boolean namesLives;
   final boolean neverReusesIds;
   final boolean isDebezium;
@@ -173,6 +171,8 @@ public final class KafkaSource implements Source {
         "tables",
         "reuses_ids",
         "padded_ids",
+        "exact_ids",
+        "shared_ids",
         "group",
         "many",
         "format",
@@ -208,6 +208,8 @@ public final class KafkaSource implements Source {
             ? Set.of()
             : ofItems.hidingFields(filled);
     namesLives = block.get("paths").get("life").isGiven();
+    hasExactIds = flag(block.get("exact_ids"), false);
+    var _ = flag(block.get("shared_ids"), false);
     neverReusesIds = !flag(block.get("reuses_ids"), true);
     reusesIdsWithoutLives = ReuseOfIds.mayGoUnnoticed(block, group, configuration);
     mayMissLives = reusesIdsWithoutLives && ReuseOfIds.couldPassOnValues(configuration);
@@ -225,7 +227,7 @@ public final class KafkaSource implements Source {
             : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
-    lacksLives = !OtherWritersValues.groupsExposedBy(this, configuration).isEmpty();
+    faults = GroupWriters.faultsOf(ofItems).stream().filter(it -> it.source().equals(name)).toList();
     ofItems
         .sources()
         .forEach((other, settings) -> {
@@ -392,9 +394,6 @@ public final class KafkaSource implements Source {
 
   @Override
   public void requireDecidable(boolean mayAsk) {
-    if (lacksLives) {
-      throw block.error(LACK_OF_LIVES.what() + "; " + LACK_OF_LIVES.fix());
-    }
     if (mayAsk) {
       upstream.requireLosslessConnectors();
     }
@@ -405,6 +404,11 @@ public final class KafkaSource implements Source {
     if (earlier instanceof KafkaSource kafka) {
       framing.succeed(kafka.framing);
     }
+  }
+
+  @Override
+  public Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
+    return CompletableFuture.completedFuture(isDebezium && !hasExactIds);
   }
 
   @Override
@@ -523,9 +527,7 @@ public final class KafkaSource implements Source {
       problems.addAll(checkColumns(secrets));
       problems.addAll(closingStarts(secrets));
     }
-    if (lacksLives) {
-      problems.add(LACK_OF_LIVES);
-    }
+    faults.forEach(fault -> problems.add(fault.problem()));
     problems.addAll(upstream.check(secrets));
     return problems;
   }
@@ -549,9 +551,10 @@ public final class KafkaSource implements Source {
   @Override
   public List<Problem> obstaclesToNewDefaults(Context context) throws InterruptedException {
     List<Problem> obstacles = new ArrayList<>(closingStarts(new Secrets()));
-    if (lacksLives) {
-      obstacles.add(LACK_OF_LIVES);
-    }
+    faults.stream()
+        .filter(fault -> fault.kind() == GroupWriters.Kind.NO_LIVES)
+        .limit(1)
+        .forEach(fault -> obstacles.add(fault.problem()));
     if (closesForAGap && isDebezium && connectCheck != null) {
       new ConnectWatch(this, context).unreported().ifPresent(obstacles::add);
     }
@@ -567,7 +570,7 @@ public final class KafkaSource implements Source {
   private List<Problem> checkColumns(Secrets secrets) {
     KafkaConsumer<byte[], byte[]> consumer = connectAlone(secrets, Map.of());
     try {
-      SchemaCheck check = new SchemaCheck(reader.values, record -> eventOf(record, secrets));
+      SchemaCheck check = new SchemaCheck(reader.values, reader.image, record -> eventOf(record, secrets));
       return topics.stream().flatMap(topic -> check.misfits(consumer, topic).stream()).toList();
     } catch (KafkaException | UnavailableException e) {
       return List.of(
@@ -676,9 +679,8 @@ public final class KafkaSource implements Source {
   public List<Reading> completed(Context context, List<Reading> readings)
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
-    return paddedIds.passed(
-        context,
-        new StoredCheck(context, group, () -> {}, null, null)
+    return new RowChecks(this, context)
+        .replayed(        new StoredCheck(context, group, () -> {}, null, null)
             .passed(new ReplayedDeletes(this).passed(context, readings)));
   }
 
@@ -688,7 +690,7 @@ public final class KafkaSource implements Source {
    */
   @Override
   public void resume(Context context) throws InterruptedException {
-    if (new ConnectWatch(this, context).vouch()) {
+    if (SecondRows.vouch(context, name) || new ConnectWatch(this, context).vouch()) {
       return;
     }
     FirstReads reads = new FirstReads(context);

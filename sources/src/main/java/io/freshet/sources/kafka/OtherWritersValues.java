@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.GroupWriters;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
@@ -43,12 +44,7 @@ final class OtherWritersValues implements WriteStep {
 
   /** Those whose values a delete that this source has lost would leave to the id's next item. */
   static List<Integer> groupsExposedBy(KafkaSource source, Configuration configuration) {
-    if (!source.isDebezium || !source.reusesIdsWithoutLives) {
-      return List.of();
-    }
-    return configuration.groups().stream()
-        .filter(group -> group.id() != configuration.owner() && group.inputs().isEmpty())
-        .filter(group -> OldItemsRows.Tables.hasOneRowPerItem(configuration, group))
+    return GroupWriters.exposedBy(configuration, source.name).stream()
         .map(GroupSpec::id)
         .toList();
   }

@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.RowFacts;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -154,7 +155,8 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
             null,
             null,
             "",
-            0),
+            0,
+            RowFacts.NONE),
         new Change.Withdraw(target.id(), target.group(), null, null));
   }
 

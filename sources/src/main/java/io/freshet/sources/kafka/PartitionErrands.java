@@ -2,6 +2,8 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.SecondRows;
+import io.freshet.sources.rows.DoubtfulIds;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
@@ -135,6 +137,7 @@ final class PartitionErrands {
     private final Activity activity;
     private final SnapshotLog snapshots;
     private final @Nullable ChildKeys childKeys;
+    private final NewItemGate newItems;
     private final MovedRows movedRows = new MovedRows(source, 0);
     private final Map<TopicPartition, Spot> spots = new HashMap<>();
     private final Map<TopicPartition, Progress> progress = new HashMap<>();
@@ -152,6 +155,7 @@ final class PartitionErrands {
       this.context = context;
       this.activity = activity;
       childKeys = ChildKeys.of(source, context, activity.secrets());
+      newItems = new NewItemGate(source, context, activity, 0);
       snapshots = new SnapshotLog(source, context, () -> {});
       starts.forEach(spot -> spots.put(spot.at(), spot));
     }
@@ -237,6 +241,7 @@ final class PartitionErrands {
       if (!parts.stream().allMatch(PartitionErrands::isPlain)
           || (childKeys != null && !childKeys.arePlain(parts))
           || event.keyChanged()
+          || parts.stream().anyMatch(each -> newItems.concerns(each) || SecondRows.concerns(context, each))
           || parts.stream().anyMatch(movedRows::mayBeHalf)) {
         return false;
       }
@@ -248,7 +253,7 @@ final class PartitionErrands {
         return false;
       }
       at.after(read, event.key());
-      for (Reading reading : source.paddedIds.passed(context, parts)) {
+      for (Reading reading : new RowChecks(source, context).passed(parts)) {
         for (Reading each : reading.parts()) {
           sink.take(each);
         }
@@ -266,6 +271,7 @@ final class PartitionErrands {
     return reading.change() != null
         && !StoredCheck.isNeeded(reading)
         && !FormerIds.concerns(reading)
+        && !DoubtfulIds.concerns(reading)
         && !BehindSnapshot.concerns(reading);
   }
 }

@@ -2,11 +2,12 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.RowFacts;
+import io.freshet.sources.rows.RowEvent;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
 import io.freshet.model.LogEvent;
-import io.freshet.sources.stream.Event;
 import io.freshet.sources.stream.Letter;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,9 @@ record ReadEvent(
     @Nullable LogEvent log,
     @Nullable Life life,
     String transaction,
-    long sentAt)
-    implements Event {
+    long sentAt,
+    RowFacts row)
+    implements RowEvent {
   enum Trait {
     /** A creation, or any event of Debezium's. Neither comes late, so it may be a new row's. */
     ORDERED,
@@ -87,12 +89,12 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(
-        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction, sentAt);
+        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction, sentAt, row);
   }
 
   ReadEvent afterHoleAt(long offset) {
     return new ReadEvent(
-        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction, sentAt);
+        event.afterHoleAt(offset), inStream, traits, unsure, log, life, transaction, sentAt, row);
   }
 
   /** This insert as the update that began with a delete. */
@@ -105,7 +107,7 @@ record ReadEvent(
 
   ReadEvent madeAt(long millis) {
     Change.Place dated = inStream.madeAt(millis, inStream.sourcePosition());
-    return new ReadEvent(event, dated, traits, unsure, log, life, transaction, sentAt);
+    return new ReadEvent(event, dated, traits, unsure, log, life, transaction, sentAt, row);
   }
 
   ReadEvent with(LogEvent.Images images) {
@@ -117,7 +119,7 @@ record ReadEvent(
         requireNonNull(log).with(images),
         life,
         transaction,
-        sentAt);
+        sentAt, row);
   }
 
   /** This change, so placed that a later one loses to it, and so does each copy of that. */
@@ -131,7 +133,7 @@ record ReadEvent(
         requireNonNull(log).at(position),
         life,
         transaction,
-        sentAt);
+        sentAt, row);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

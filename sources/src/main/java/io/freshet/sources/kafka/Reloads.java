@@ -224,6 +224,12 @@ record Reloads(
           && (log.mayBeATail(snapshot) || mayBeOnDemand(snapshot))) {
         trust = Trust.NONE;
       }
+      for (Snapshot earlier : log.judged()) {
+        if (source.tables.isEmpty() && !approved && earlier.isEarlierPartOf(snapshot)) {
+          // Its question was also about the rows that have come since.
+          questions.close(earlier.name());
+        }
+      }
       Result result = settle(sweep, tally, trust, snapshot.name(), "Debezium's snapshot");
       log.noteSettled(snapshot);
       if (result != Result.NOTHING_DONE) {

@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.GroupWriters;
 import com.google.common.collect.Iterables;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
@@ -21,9 +22,7 @@ import org.apache.kafka.common.KafkaException;
  * other groups' values are the deleted item's.
  */
 final class ReuseOfIds {
-  static final String REMEDY =
-      "name a column such as created_at with paths.life in each source that has it, or set"
-          + " `reuses_ids: false` in the owner's if no id is ever used again";
+  static final String REMEDY = GroupWriters.NAME_LIVES;
 
   private ReuseOfIds() {}
 

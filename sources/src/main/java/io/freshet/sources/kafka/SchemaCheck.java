@@ -4,6 +4,8 @@ import static io.freshet.sources.kafka.Columns.text;
 import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNullElse;
 
+import io.freshet.model.config.Names;
+import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import io.freshet.sources.stream.Source.Problem;
@@ -21,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Finds the columns that can never fill their fields, in the schema of a topic's newest event. */
-record SchemaCheck(RowValues values, Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events) {
+record SchemaCheck(RowValues values, RowImage image, Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events) {
   /** A partition may end in a tombstone and a transaction's marker. */
   private static final int LAST_RECORDS = 3;
 
@@ -42,7 +44,7 @@ record SchemaCheck(RowValues values, Function<ConsumerRecord<byte[], byte[]>, Ka
     }
     // A tombstone that Connect has written out still has its schema.
     JsonNode ofEvent = schemaOf(requireNonNullElse(event.value(), record.value()));
-    List<Problem> problems = new ArrayList<>();
+    List<Problem> problems = new ArrayList<>(absentColumns(event, topic));
     values
         .mapping()
         .places()
@@ -61,6 +63,15 @@ record SchemaCheck(RowValues values, Function<ConsumerRecord<byte[], byte[]>, Ka
           }
         });
     return problems;
+  }
+
+  private List<Problem> absentColumns(KafkaEvent event, String topic) {
+    return image.absentIn(event).stream()
+        .map(column ->
+            new Problem(
+                "the newest row in %s has no column %s".formatted(topic, Names.quote(column)),
+                "if the column is new, have Debezium take a snapshot. " + VanishedColumns.REMEDY))
+        .toList();
   }
 
   private static @Nullable ConsumerRecord<byte[], byte[]> newest(

@@ -117,6 +117,14 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
     return first.onDemand() || last.onDemand();
   }
 
+  /** Whether the two are the rows of two tables in one snapshot, and in one topic. */
+  boolean isEarlierPartOf(Snapshot other) {
+    return topic.equals(other.topic)
+        && table() != other.table()
+        && last.position() != 0
+        && last.position() == other.last.position();
+  }
+
   Taken taken() {
     return new Taken(last.place().sourceMillis(), isOnDemand() ? 0 : last.position());
   }

@@ -39,6 +39,7 @@ final class TopicEnds implements Running {
   private final Admin admin;
   private final KafkaSource source;
   private final Activity activity;
+  private final NewItemGate gate;
   private final Lag<Map<TopicPartition, Long>> lag;
   private final Lag<Map<TopicPartition, Long>> lagInExistingTopics;
   private final Lag<Map<TopicPartition, Long>> lagOfReading;
@@ -52,8 +53,10 @@ final class TopicEnds implements Running {
 
   /**
    * @param readUpTo hears how current the reader is, if missing topics are left out
+   * @param gate has events that were returned, and count as unread
    */
-  TopicEnds(Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo) {
+  TopicEnds(Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo, NewItemGate gate) {
+    this.gate = gate;
     this.admin = admin;
     this.source = source;
     this.activity = activity;
@@ -70,15 +73,16 @@ final class TopicEnds implements Running {
   Runnable onceStaged(Consumer<?, ?> consumer) {
     Map<TopicPartition, Long> positions = positionsOf(consumer);
     requireTrueLeaders(consumer, positions);
+    Map<TopicPartition, Long> passed = gate.before(positions);
     return () -> {
-      staged = positions;
+      staged = passed;
       pass();
     };
   }
 
   /** The consumer has returned all that the topics held at this {@link System#nanoTime}. */
   long readUpTo(Consumer<?, ?> consumer) {
-    Map<TopicPartition, Long> positions = positionsOf(consumer);
+    Map<TopicPartition, Long> positions = gate.before(positionsOf(consumer));
     lagOfReading.pass(ends -> reach(positions, ends));
     return readUpToNanos;
   }

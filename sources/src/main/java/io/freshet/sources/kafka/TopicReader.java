@@ -2,6 +2,8 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.sources.rows.SecondRows;
+import io.freshet.sources.rows.DoubtfulIds;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
@@ -73,6 +75,9 @@ final class TopicReader {
   private final RegistryWait registry;
   private final LateRows lateRows;
   private final Bases bases;
+  private final RowChecks rowChecks;
+  private final NewItemGate newItems;
+  private final SecondRows secondRows;
 
   private final Damage damage = new Damage();
   private final BehindSnapshot behindSnapshot;
@@ -126,6 +131,11 @@ final class TopicReader {
     withheld = new WithheldRows(context, activity, sink);
     behindSnapshot = new BehindSnapshot(source.reader, MAX_WAITING_BYTES, withheld::mayHide);
     lateRows = new LateRows(source, context, activity, sweeper, sink);
+    rowChecks = new RowChecks(source, context);
+    newItems = new NewItemGate(source, context, activity, MAX_WAITING_BYTES);
+    secondRows =
+        new SecondRows(
+            context, source.name, source.group, new RowTopics(source, activity), MAX_WAITING_BYTES);
     bases = new Bases(source, activity.secrets());
 
     historyRows = new HistoryRows(source, context, bases);
@@ -145,8 +155,10 @@ final class TopicReader {
         lateRows;
         bases;
         lender;
+        newItems;
+        secondRows;
         Topics topics = new Topics(admin, source.topics, activity);
-        TopicEnds ends = new TopicEnds(admin, source, activity, sweeper::hasReadUpTo)) {
+        TopicEnds ends = new TopicEnds(admin, source, activity, sweeper::hasReadUpTo, newItems)) {
       Commits commits = new Commits(consumer, checkpoint, start(topics));
       Map<TopicPartition, OffsetAndMetadata> skippedFrom = Map.of();
       while (!topics.haveChanged()
@@ -155,11 +167,11 @@ final class TopicReader {
           && !mustPollFewer) {
         // Reading a row adopts its hold, which is then released if no change waits for it.
         var _ = withheld.read(scout.follow(checkpoint.remembered()));
-        List<Reading> readings = poll(topics, lender.hasLent() ? POLL_WHILE_LENDING : POLL);
+        List<Reading> readings = poll(topics, patience());
         if (!mustPollFewer && readings.stream().anyMatch(movedRows::mayBeHalf)) {
           readings.addAll(poll(topics, POLL_FOR_INSERT));
         }
-        stageInTheirTurn(readings, topics, ends);
+        stageInTheirTurn(newItems.passed(readings, movedRows::hasWaiting), topics, ends);
         if (skippedFrom.isEmpty()) {
           withheld.noteReadUpTo(() -> ends.readUpTo(consumer));
         }
@@ -193,6 +205,10 @@ final class TopicReader {
     } finally {
       KafkaSource.close(consumer);
     }
+  }
+
+  private Duration patience() {
+    return lender.hasLent() ? POLL_WHILE_LENDING : newItems.isEmpty() ? POLL : NewItemGate.PAUSE;
   }
 
   private Map<TopicPartition, OffsetAndMetadata> start(Topics topics) throws InterruptedException {
@@ -410,16 +426,27 @@ final class TopicReader {
 
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)
       throws InterruptedException {
-    for (List<Reading> part : BehindSnapshot.parts(withTheirIds(readings, topics))) {
-      behindSnapshot.noteStagedBut(row -> movedRows.hasWaiting(row) || sharedKeys.hasWaiting(row));
-      stageUnlessKeyIsTaken(
-          behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part))), topics);
+    for (List<Reading> some : RowChecks.parts(readings)) {
+      for (List<Reading> part : BehindSnapshot.parts(withTheirIds(some, topics))) {
+        behindSnapshot.noteStagedBut(
+            row ->
+                movedRows.hasWaiting(row)
+                    || sharedKeys.hasWaiting(row)
+                    || secondRows.hasWaiting(row));
+        stageUnlessKeyIsTaken(
+            ofSingleRows(behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part)))),
+            topics);
+      }
     }
     if (!behindSnapshot.isEmpty()) {
       stageUnlessKeyIsTaken(
-          overdueBehindSnapshot(!readings.isEmpty(), ends.readUpTo(consumer)), topics);
+          ofSingleRows(overdueBehindSnapshot(!readings.isEmpty(), ends.readUpTo(consumer))), topics);
     } else if (sent != null && sent.end()) {
       sent = null;
+    }
+    if (!secondRows.isEmpty()) {
+      List<Reading> waited = secondRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer)));
+      stageUnlessKeyIsTaken(secondRows.mustPassAgain() ? ofSingleRows(waited) : waited, topics);
     }
     if (!sharedKeys.waiting().isEmpty()) {
       stageUnlessHalf(sharedKeys.overdue(outages.silenceUpTo(ends.readUpTo(consumer))), topics);
@@ -449,8 +476,12 @@ final class TopicReader {
     return behindSnapshot.overdue(System.nanoTime(), readUpToNanos, answer.isSilent());
   }
 
-  private List<Reading> withTheirIds(List<Reading> readings, Topics topics)
+  private List<Reading> withTheirIds(List<Reading> asRead, Topics topics)
       throws InterruptedException {
+    if (asRead.stream().anyMatch(DoubtfulIds::concerns)) {
+      sink.flush();
+    }
+    List<Reading> readings = rowChecks.withTrueIds(asRead);
     if (childKeys != null && !childKeys.arePlain(readings)) {
       sink.flush();
       return childKeys.passed(readings);
@@ -476,7 +507,7 @@ final class TopicReader {
                 behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
             .toList();
     safeOffsets.keepBefore(
-        Stream.of(halves, behind, movedRows.firstOverflown()).flatMap(Collection::stream).toList());
+        Stream.of(halves, behind, movedRows.firstOverflown(), newItems.waiting(), secondRows.waiting()).flatMap(Collection::stream).toList());
     withheld.holdForGood(movedRows.takeOverflow());
     withheld.holdOnly(Stream.concat(movedRows.waiting().stream(), due.stream()).toList());
     withheld.holdForGood(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());
@@ -485,6 +516,7 @@ final class TopicReader {
     }
     return due.size() == behind.size()
         && sharedKeys.waiting().isEmpty()
+        && secondRows.waiting().isEmpty()
         && (mayHold || movedRows.firstOverflown().isEmpty());
   }
 
@@ -504,6 +536,11 @@ final class TopicReader {
     }
     waitingDeletes = ids;
     sweeper.takedowns.noteWaitingDeletes(ids, !movedRows.firstOverflown().isEmpty());
+  }
+
+  private List<Reading> ofSingleRows(List<Reading> readings) throws InterruptedException {
+    return secondRows.passed(
+        readings, withheld.read(secondRows.toRead(readings)), movedRows::hasWaiting);
   }
 
   private void stageUnlessKeyIsTaken(List<Reading> readings, Topics topics)
@@ -564,7 +601,7 @@ final class TopicReader {
       if (part.stream().anyMatch(StoredCheck::isNeeded)) {
         sink.flush();
       }
-      lateRows.take(source.paddedIds.passed(context, check.passed(part)), topics);
+      lateRows.take(rowChecks.passed(check.passed(part)), topics);
       left = left.subList(part.size(), left.size());
     }
     Optional<Reading> unnamed = readings.stream().filter(TopicReader::isUnnamed).findFirst();

@@ -261,7 +261,9 @@ final class TopicReload implements AutoCloseable {
           if (value.table() == snapshot.table()) {
             return isOfSource ? Verdict.GONE : Verdict.UNSURE;
           }
-          return isOfSource && source.tables.isEmpty() ? Verdict.UNSURE : Verdict.KEPT;
+          return isOfSource && source.tables.isEmpty() && !isInOtherTableOf(snapshot, cell)
+              ? Verdict.UNSURE
+              : Verdict.KEPT;
         };
     Set<ItemId> suspects = suspectsOf(evidence);
     OutdatedLetters.Keys keys =
@@ -283,6 +285,12 @@ final class TopicReload implements AutoCloseable {
           id -> suspects.size() == MAX_SUSPECTS || suspects.contains(id));
     }
     return evidence;
+  }
+
+  /** All tables of one snapshot, such as a table's partitions, have its position in the log. */
+  private static boolean isInOtherTableOf(Snapshot snapshot, Cell cell) {
+    long position = snapshot.first().position();
+    return position != 0 && cell.marks().lineage().logged().snapshot() == position;
   }
 
   /**

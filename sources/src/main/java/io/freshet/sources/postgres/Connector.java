@@ -69,6 +69,7 @@ final class Connector implements Running {
    */
   Catalog catalog(Connection connection) throws SQLException, InterruptedException {
     Catalog catalog = source.catalog(connection);
+    source.noteTables(catalog.tables());
     boolean missesAll = catalog.publication().hasGaps();
     List<Integer> missed = catalog.unlogged();
     Epoch epoch = missesAll || !missed.isEmpty() ? slots.current() : null;

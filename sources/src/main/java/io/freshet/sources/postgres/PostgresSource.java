@@ -2,6 +2,10 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Collectors;
+import io.freshet.model.CaseFolding;
+import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -42,6 +46,9 @@ public final class PostgresSource implements Source {
   private final String name;
   private final List<TableMapping> mappings;
   private final boolean managesPublication;
+
+  /** The groups whose tables have an id that ignores case, once the catalog has been read. */
+  private final CompletableFuture<Set<Integer>> caseless = new CompletableFuture<>();
 
   /**
    * @throws InvalidInputException naming the cause and the place
@@ -86,6 +93,21 @@ public final class PostgresSource implements Source {
   @Override
   public Running start(Context context, Activity activity, Errands errands) {
     return new Connector(this, context, activity, errands);
+  }
+
+  @Override
+  public Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
+    return caseless.thenApply(groups -> groups.contains(group.id()));
+  }
+
+  void noteTables(List<Table> tables) {
+    if (tables.size() == mappings.size()) {
+      caseless.complete(
+          tables.stream()
+              .filter(table -> table.columns().getFirst().equality() != CaseFolding.NONE)
+              .map(table -> table.mapping().group().id())
+              .collect(Collectors.toSet()));
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.freshet.sources.stream;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -57,6 +59,14 @@ public interface Source {
 
   /** Takes over what the entry of this name had learned under the configuration before. */
   default void succeed(Source earlier) {}
+
+  /**
+   * Whether its database may join this group's rows to items whose ids are in another case. A
+   * connector that has to ask the database completes it once it has started.
+   */
+  default Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /** The context in which the ids of its events and its letters are written and read. */
   default Context viewOf(Context cluster, Activity activity) {

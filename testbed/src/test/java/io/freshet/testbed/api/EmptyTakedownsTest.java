@@ -59,7 +59,9 @@ class EmptyTakedownsTest {
             .atMost(Duration.ofMinutes(1))
             .until(() -> node.send("POST", "/v1/search", "{}").status() == 200);
         String written = "{\"id\":\"b\",\"group\":\"catalog\",\"version\":1,\"fields\":{}}";
-        assertThat(node.send("POST", "/v1/changes", written).status()).isEqualTo(200);
+        // The row's next change would replace a live write, whose version orders nothing.
+        assertThat(node.send("POST", "/v1/changes", written).toString()).contains("paths.version");
+        assertThat(node.send("POST", "/v1/changes?bulk=true", written).status()).isEqualTo(200);
         assertThat(node.send("POST", "/v1/search", "{}").status()).isEqualTo(503);
         for (String source : new String[] {"blocks", "captured"}) {
           await()

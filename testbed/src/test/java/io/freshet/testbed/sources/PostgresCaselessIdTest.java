@@ -34,6 +34,25 @@ class PostgresCaselessIdTest extends PostgresFixture {
   }
 
   @Test
+  void takedownInASourceOfItsOwnHidesItsItemInAnyCase() {
+    String apart =
+        yamlWithCaselessIds()
+            .replace(
+                "      - {table: verdicts, group: verdict}",
+                "  mod: {type: postgres, url: '%s', tables: [{table: verdicts, group: verdict}]}"
+                    .formatted(server.url(database)));
+    sql("insert into videos values ('Pan', 'old')");
+    rig.node.apply(apart);
+    startStreaming();
+    expectTitle("Pan", "old");
+
+    sql("insert into verdicts values ('PAN', 'banned')");
+    Rig.eventually(() -> assertThat(rig.isServed("Pan")).isFalse());
+    sql("delete from verdicts");
+    Rig.eventually(() -> assertThat(rig.isServed("Pan")).isTrue());
+  }
+
+  @Test
   void renamedSourceRenamesNoItemUntilTheOperatorAgrees() {
     String both = yamlWithCaselessIds();
     sql("insert into videos values ('Pan', 'old')");

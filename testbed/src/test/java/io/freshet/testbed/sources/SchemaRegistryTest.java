@@ -99,14 +99,12 @@ class SchemaRegistryTest extends KafkaFixture {
           released: timestamp, tags: keyword, extra: json, labels: keyword, code: keyword,
           mood: keyword, raw: keyword, attrs: json, lang: keyword\
         """;
-    rig =
-        new Rig(
-                yaml("format: debezium, " + withRegistry())
-                    .replace("title: text, body: text", fields.replace("\n", "")),
-                folder)
-            .start();
+    String yaml =
+        yaml("format: debezium, " + withRegistry())
+            .replace("title: text, body: text", fields.replace("\n", ""));
+    rig = new Rig(yaml, folder).start();
 
-    rig.expect("4", "catalog", "{'title':'Later','state':'listed','lang':'fr'}");
+    rig.expect("4", "catalog", "pending");
     rig.expect("3", "catalog", "deleted");
     rig.expect(
         "2",
@@ -123,6 +121,11 @@ class SchemaRegistryTest extends KafkaFixture {
         'extra':{'k':[1]},'labels':['x','y'],'code':'0b7f6a3e-52c1-4c0e-9d53-0c1f6d1f2a11',\
         'mood':'wild','raw':'AP8=','attrs':{'a':'1'}}\
         """);
+    Rig.eventually(() ->
+        assertThat(rig.letters("events")).singleElement().asString().contains("column 'small'"));
+    restart(yaml.replace("small: long,", ""));
+    rig.sources.replay("events", DeadLetter.Selection.ALL).join();
+    rig.expect("4", "catalog", "{'title':'Later','state':'listed','lang':'fr'}");
     assertThat(rig.letters("events")).isEmpty();
 
     sendRecorded(events.getLast());

@@ -69,6 +69,8 @@ class SourceGapsTest {
               List.of(Proof.WHOLE_READ, Proof.RELOAD, Proof.OPERATORS_WORD);
           case LOSSY_SETTINGS -> List.of(Proof.CLEAN_SCAN, Proof.OPERATORS_WORD);
           case LOST_BY_SETTINGS, RECOVERED -> List.of(Proof.RELOAD, Proof.OPERATORS_WORD);
+          case OTHER_SPELLINGS -> List.of(Proof.CLEAN_SCAN);
+          case SECOND_ROWS -> List.of(Proof.OPERATORS_WORD);
           case REUSED_IDS, QUESTION -> List.of(Proof.OPERATORS_WORD);
           case FIRST_READ, FIRST_READ_OF_BLOCKS, CATCHING_UP ->
               List.of(Proof.WHOLE_READ, Proof.NEVER_IN_FORCE);

@@ -2,6 +2,7 @@ package io.freshet.server.routes.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.runtime.level.Level;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.freshet.model.Change;
@@ -101,6 +102,9 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** For bulk rows, the groups whose versions are places in a log, which no export knows. */
   private final Set<Integer> closedToBulk;
 
+  /** For live writes, the groups in which Debezium's next change would replace whatever came. */
+  private final Set<Integer> closedToLive;
+
   private final LineSplitter splitter = new LineSplitter(this::add);
   private final List<Line> lines = new ArrayList<>();
 
@@ -123,7 +127,8 @@ final class ChangeBatch implements BulkTurns.Rows {
       Configuration configuration,
       ChangeReader reader,
       UnaryOperator<Change> meant,
-      Origin origin) {
+      Origin origin,
+      Level level) {
     this.meant = meant;
     this.call = call;
     this.configuration = configuration;
@@ -134,6 +139,12 @@ final class ChangeBatch implements BulkTurns.Rows {
     closedToBulk =
         configuration.groups().stream()
             .filter(group -> bulk && "postgres".equals(configuration.connectorOf(group)))
+            .map(GroupSpec::id)
+            .collect(Collectors.toSet());
+    closedToLive =
+        configuration.groups().stream()
+            .filter(group -> !bulk && level.isSince07())
+            .filter(group -> !group.many() && configuration.isOrderedByLog(group))
             .map(GroupSpec::id)
             .collect(Collectors.toSet());
     tokenPrefix = Fence.prefix(configuration.epoch());
@@ -325,6 +336,13 @@ final class ChangeBatch implements BulkTurns.Rows {
           "group "
               + groupOf(change).name()
               + " is filled from PostgreSQL, and no bulk row can be ordered against its log");
+    }
+    if (closedToLive.contains(change.group()) && !change.deletes()) {
+      throw new InvalidInputException(
+          ("group %s is filled by Debezium with no version, so the row's next change would replace"
+                  + " this value. Change the row in the database, write to a group of your own, or"
+                  + " name a version that both writers share with the source's paths.version")
+              .formatted(groupOf(change).name()));
     }
     if (bulk
         && (change instanceof Change.Expect
