@@ -47,7 +47,7 @@ final class Differences {
     if (stored.isDeleted()) {
       return subject.isOwner() && wasDeletedByAnEvent(cell);
     }
-    if (cell.isInDoubt()
+    if (isHeldByItsReader(cell)
         || cell.waitsForNextLife()
         || (!hides(row) && isOfAnotherItem(row, stored))) {
       return false;
@@ -68,7 +68,7 @@ final class Differences {
   /** Whether staging serves or keeps something that only a row of the table would justify. */
   boolean lacksItsRow(Row stored) {
     Cell cell = stored.cell(group.id());
-    if (stored.isDeleted() || cell.isInDoubt() || cell.waitsForNextLife() || !isOwn(cell)) {
+    if (stored.isDeleted() || isHeldByItsReader(cell) || cell.waitsForNextLife() || !isOwn(cell)) {
       return false;
     }
     if (cell.isWithdrawn() && cell.owed() == null) {
@@ -210,6 +210,11 @@ final class Differences {
       }
     }
     return Fields.of(values);
+  }
+
+  /** Whoever has placed such a hold lifts it, and no row of this id speaks against it. */
+  private static boolean isHeldByItsReader(Cell cell) {
+    return cell.isInDoubt() || Holds.stampOf(cell) == Cell.OTHER_SPELLING;
   }
 
   /** A request may delete an item whose row stays. */

@@ -179,8 +179,13 @@ final class Envelope {
     return LogPosition.count(payload, "ts_ms");
   }
 
+  /** Debezium's name for the kind of database; empty if the event has none. */
+  String connector() {
+    return text(payload.path("source").path("connector"));
+  }
+
   boolean isOfMariaDb() {
-    return text(payload.path("source").path("connector")).equals("mariadb");
+    return connector().equals("mariadb");
   }
 
   /** Whether it is a row of any snapshot but its connector's first. */

@@ -126,7 +126,11 @@ final class RowImage {
     }
   }
 
+  /** A producer that only imitates the envelope, and names no connector, may leave out NULLs. */
   private List<String> absentIn(Envelope envelope) {
+    if (envelope.connector().isEmpty()) {
+      return List.of();
+    }
     List<String> absent = List.of();
     for (String column : columns.values()) {
       // Protobuf leaves out a column that is NULL, but its schema has it.
@@ -145,7 +149,7 @@ final class RowImage {
 
   /** The old row of a delete has true values in the columns of the replica identity alone. */
   private boolean hasMadeUpKey(Envelope envelope, JsonNode key) {
-    if (!envelope.is("d") || !text(envelope.payload.at("/source/connector")).equals("postgresql")) {
+    if (!envelope.is("d") || !envelope.connector().equals("postgresql")) {
       return false;
     }
     return key.propertyStream()

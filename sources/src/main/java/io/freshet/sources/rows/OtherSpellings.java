@@ -12,7 +12,6 @@ import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
 import io.freshet.model.Proof;
 import io.freshet.model.Row;
-import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.reload.Sweep;
@@ -23,7 +22,6 @@ import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
-import io.freshet.staging.rules.Holds;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -216,7 +214,8 @@ public final class OtherSpellings {
     private final long beganAt = System.nanoTime();
     private final Map<String, ItemId> known = new HashMap<>(strays);
     private final Map<String, ItemId> found = new HashMap<>();
-    private final List<ItemId> held = new ArrayList<>();
+    private final SpellingHold hold = new SpellingHold(group);
+    private final Map<ItemId, Cell> held = new HashMap<>();
     private boolean mustBeNamed;
     private boolean hasItemsAtRisk;
     boolean hasFoundLetters;
@@ -230,9 +229,10 @@ public final class OtherSpellings {
     void run() throws InterruptedException {
       context.scan(this::examine);
       List<Change> releases =
-          held.stream()
-              .filter(id -> found.size() < MOST_STRAYS && !found.containsKey(folded(id.toString())))
-              .<Change>map(id -> new Change.Release(id, group.id(), Cell.OTHER_SPELLING))
+          held.entrySet().stream()
+              .filter(_ -> found.size() < MOST_STRAYS)
+              .filter(item -> !found.containsKey(folded(item.getKey().toString())))
+              .map(item -> hold.lift(item.getKey(), item.getValue()))
               .toList();
       context.deliver(Origin.live(activity.name()), releases, activity);
       hasFoundNewStrays = !known.keySet().containsAll(found.keySet());
@@ -268,8 +268,8 @@ public final class OtherSpellings {
         Row row = item.row();
         Cell cell = row.cell(group.id());
         String folded = folded(id);
-        if (Holds.stampOf(cell) == Cell.OTHER_SPELLING) {
-          held.add(item.id());
+        if (hold.isOn(cell)) {
+          held.put(item.id(), cell.withFields(null));
         } else if (isItem(row) && known.containsKey(folded) && !hides(row)) {
           twins.put(item.id(), cell);
         }
@@ -295,8 +295,7 @@ public final class OtherSpellings {
       for (Map.Entry<ItemId, Cell> twin : twins.entrySet()) {
         ItemId stray = requireNonNull(known.get(folded(twin.getKey().toString())));
         if (isStray(Task.await(context.read(stray, group.id())))) {
-          Version base = requireNonNullElse(twin.getValue().latest(), Version.of(0));
-          holds.add(new Change.Withhold(twin.getKey(), group.id(), base, Cell.OTHER_SPELLING));
+          holds.add(hold.place(twin.getKey(), twin.getValue()));
         }
       }
       context.deliver(Origin.live(activity.name()), holds, activity);

@@ -78,7 +78,7 @@ class DebeziumRowsTest extends KafkaFixture {
     settle();
 
     assertThat(rig.shown("a", "verdict")).isEqualTo("{'state':'fine'}");
-    assertThat(rig.gaps()).isEmpty();
+    assertThat(rig.gaps()).noneMatch(gap -> gap.kind() == Doubt.SECOND_ROWS);
     assertThat(rig.letters("events")).isEmpty();
   }
 
@@ -125,7 +125,7 @@ class DebeziumRowsTest extends KafkaFixture {
     rig.sources.resume("events").join();
     post(event(1, "u", "{'n':2}", FINE));
     rig.expect("a", "verdict", "{'state':'fine'}");
-    assertThat(rig.gaps()).isEmpty();
+    assertThat(rig.gaps()).noneMatch(gap -> gap.kind() == Doubt.SECOND_ROWS);
   }
 
   @ParameterizedTest

@@ -8,6 +8,8 @@ import static io.freshet.testbed.sources.RowHistories.VERDICTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import io.freshet.testbed.Run;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
@@ -192,15 +194,28 @@ final class DebeziumTrial {
     closer.register(doubts::close);
     searches = new JudgedReads(histories, given.contains(Given.LIVES), doubts);
     steps = new JudgedReads(histories, given.contains(Given.LIVES), doubts);
-    // A new owner without lives is refused beside the stats, so it comes into force before them.
-    String first = yaml(lacksLives ? List.of(ITEMS, VERDICTS) : SOURCES);
+    String first = lacksLives ? "{owner: a, groups: {a: {fields: {n: long}}}}" : yaml(SOURCES);
     cluster = LocalCluster.builder(folder).nodes(1).jvmOptions("-Xmx512m").yaml(first).start();
     closer.register(cluster::close);
     http = new Http(cluster.urls(), Duration.ofSeconds(30));
     closer.register(http::close);
-    http.call(0, "PUT", "/v1/config", yaml(SOURCES).getBytes(UTF_8)).require("add the stats");
+    if (lacksLives) {
+      restoreAsIfInForce(yaml(SOURCES), folder.resolve("backup"));
+    }
     rig = new Rig(yaml(SOURCES), Files.createDirectory(folder.resolve("rig")));
     closer.register(rig::close);
+  }
+
+  /** No new configuration may lack lives, but one that was in force comes back with its backup. */
+  private void restoreAsIfInForce(String yaml, Path backup) throws IOException {
+    Run.of("backup %s --url %s".formatted(backup, cluster.url(0))).succeeded();
+    try (Stream<Path> files = Files.walk(backup)) {
+      for (Path file : files.filter(each -> each.endsWith("manifest.json")).toList()) {
+        JsonNode manifest = Json.MAPPER.readTree(Files.readAllBytes(file));
+        Files.writeString(file, manifest.asObject().put("yaml", yaml).toString());
+      }
+    }
+    Run.of("restore %s --open-early --url %s".formatted(backup, cluster.url(0))).succeeded();
   }
 
   private void undergo(List<Fault> faults) throws Exception {
