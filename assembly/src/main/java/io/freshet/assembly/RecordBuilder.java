@@ -332,7 +332,7 @@ public final class RecordBuilder {
         return "an earlier item with its id owes a value of %s, which could hide it"
             .formatted(group.name());
       }
-      if (group != null && group.inputs().isEmpty() && Holds.stampOf(cell) == Cell.OTHER_SPELLING) {
+      if (group != null && group.inputs().isEmpty() && cell.isHeldForOtherSpelling()) {
         return "%s takes down its id in another case or with other accents".formatted(group.name());
       }
       if (group != null && group.inputs().isEmpty() && cell.hidesInDoubt()) {

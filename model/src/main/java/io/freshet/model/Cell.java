@@ -212,6 +212,11 @@ public record Cell(
         || (owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == CHANGE_IN_DOUBT);
   }
 
+  /** Whether it is withheld for another id's takedown, so that no row of its own can end that. */
+  public boolean isHeldForOtherSpelling() {
+    return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == OTHER_SPELLING;
+  }
+
   public boolean mayBeTruncated() {
     return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT;
   }

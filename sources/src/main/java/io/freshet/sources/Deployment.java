@@ -2,7 +2,6 @@ package io.freshet.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.OtherSpellings;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -21,6 +20,7 @@ import io.freshet.sources.resolve.LookupCheck;
 import io.freshet.sources.resolve.LookupSettings;
 import io.freshet.sources.resolve.Rederivation;
 import io.freshet.sources.resolve.Resolver;
+import io.freshet.sources.rows.OtherSpellings;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.CatchingUp;
@@ -192,7 +192,8 @@ final class Deployment implements Running {
     List<Task> spellings = new ArrayList<>();
     for (GroupSpec group : source.groups()) {
       if (OtherSpellings.concerns(context.configuration(), group)) {
-        OtherSpellings others = new OtherSpellings(context, activity, group, source.mayIgnoreCaseOfIds(group));
+        OtherSpellings others =
+            new OtherSpellings(context, activity, group, source.mayIgnoreCaseOfIds(group));
         watched = others.watching(watched);
         spellings.add(Task.heavy("spellings-" + name, activity, others::watch));
       }

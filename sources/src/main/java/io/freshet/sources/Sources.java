@@ -3,7 +3,6 @@ package io.freshet.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.freshet.sources.rows.GroupWriters;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
@@ -36,6 +35,7 @@ import io.freshet.sources.resolve.Lookup;
 import io.freshet.sources.resolve.LookupSettings;
 import io.freshet.sources.resolve.NextValues;
 import io.freshet.sources.resolve.UnaskedItems;
+import io.freshet.sources.rows.GroupWriters;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.LetterPass;
@@ -117,8 +117,9 @@ public final class Sources implements AutoCloseable {
     Map<String, JsonNode> earlier = present == null ? Map.of() : present.sources();
     return CompletableFuture.runAsync(
         () -> {
-          new Blocks(next).sources.forEach((name, source) ->
-              source.requireSoundAfter(earlier.getOrDefault(name, MissingNode.getInstance())));
+          new Blocks(next)
+              .sources.forEach((name, source) ->
+                  source.requireSoundAfter(earlier.getOrDefault(name, MissingNode.getInstance())));
           GroupWriters.requireNoNewFault(present, next, /* isSince07= */ false);
         },
         Thread::startVirtualThread);

@@ -13,6 +13,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.json.VersionJson;
 import io.freshet.runtime.NodeId;
 import io.freshet.staging.rules.Parents;
 import io.freshet.staging.shard.OversizedValues;
@@ -50,6 +51,11 @@ public interface Staging {
 
     public Version version() {
       return owed.version();
+    }
+
+    /** See {@link Cell#isHeldForOtherSpelling}. */
+    public boolean isForOtherSpelling() {
+      return version().part(VersionJson.MAX_SOURCE_PARTS) == Cell.OTHER_SPELLING;
     }
   }
 

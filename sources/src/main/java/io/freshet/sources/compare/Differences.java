@@ -214,7 +214,7 @@ final class Differences {
 
   /** Whoever has placed such a hold lifts it, and no row of this id speaks against it. */
   private static boolean isHeldByItsReader(Cell cell) {
-    return cell.isInDoubt() || Holds.stampOf(cell) == Cell.OTHER_SPELLING;
+    return cell.isInDoubt() || cell.isHeldForOtherSpelling();
   }
 
   /** A request may delete an item whose row stays. */

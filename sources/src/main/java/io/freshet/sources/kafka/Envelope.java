@@ -3,7 +3,6 @@ package io.freshet.sources.kafka;
 import static io.freshet.sources.kafka.Columns.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.sources.rows.Commit;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -13,6 +12,7 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
+import io.freshet.sources.rows.Commit;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.JsonPath;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.RowFacts;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
@@ -18,6 +17,7 @@ import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
 import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.rows.RowFacts;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.support.Activity;

@@ -2,10 +2,6 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.GroupWriters;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.sources.rows.SecondRows;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.freshet.model.FirstReadGaps;
@@ -24,6 +20,8 @@ import io.freshet.sources.compare.Comparisons;
 import io.freshet.sources.compare.Schedule;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;
+import io.freshet.sources.rows.GroupWriters;
+import io.freshet.sources.rows.SecondRows;
 import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
@@ -51,6 +49,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -227,7 +227,8 @@ public final class KafkaSource implements Source {
             : null;
     isDebezium = Settings.text(block.get("format"), "").equals("debezium");
     paddedIds = PaddedIds.of(name, block.get("padded_ids"), configuration, isDebezium);
-    faults = GroupWriters.faultsOf(ofItems).stream().filter(it -> it.source().equals(name)).toList();
+    faults =
+        GroupWriters.faultsOf(ofItems).stream().filter(it -> it.source().equals(name)).toList();
     ofItems
         .sources()
         .forEach((other, settings) -> {
@@ -570,7 +571,8 @@ public final class KafkaSource implements Source {
   private List<Problem> checkColumns(Secrets secrets) {
     KafkaConsumer<byte[], byte[]> consumer = connectAlone(secrets, Map.of());
     try {
-      SchemaCheck check = new SchemaCheck(reader.values, reader.image, record -> eventOf(record, secrets));
+      SchemaCheck check =
+          new SchemaCheck(reader.values, reader.image, record -> eventOf(record, secrets));
       return topics.stream().flatMap(topic -> check.misfits(consumer, topic).stream()).toList();
     } catch (KafkaException | UnavailableException e) {
       return List.of(
@@ -680,8 +682,9 @@ public final class KafkaSource implements Source {
       throws InterruptedException {
     // A tombstone that would need a sweep was never kept as a letter.
     return new RowChecks(this, context)
-        .replayed(        new StoredCheck(context, group, () -> {}, null, null)
-            .passed(new ReplayedDeletes(this).passed(context, readings)));
+        .replayed(
+            new StoredCheck(context, group, () -> {}, null, null)
+                .passed(new ReplayedDeletes(this).passed(context, readings)));
   }
 
   /**

@@ -2,7 +2,6 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.GroupWriters;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
@@ -10,6 +9,7 @@ import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.rows.GroupWriters;
 import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
@@ -44,9 +44,7 @@ final class OtherWritersValues implements WriteStep {
 
   /** Those whose values a delete that this source has lost would leave to the id's next item. */
   static List<Integer> groupsExposedBy(KafkaSource source, Configuration configuration) {
-    return GroupWriters.exposedBy(configuration, source.name).stream()
-        .map(GroupSpec::id)
-        .toList();
+    return GroupWriters.exposedBy(configuration, source.name).stream().map(GroupSpec::id).toList();
   }
 
   @Override

@@ -2,13 +2,13 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.RowFacts;
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Version;
 import io.freshet.sources.kafka.ReadEvent.Trait;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.rows.RowFacts;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;

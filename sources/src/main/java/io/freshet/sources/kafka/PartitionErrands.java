@@ -2,9 +2,9 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.SecondRows;
-import io.freshet.sources.rows.DoubtfulIds;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.freshet.sources.rows.DoubtfulIds;
+import io.freshet.sources.rows.SecondRows;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
 import io.freshet.sources.support.Activity;
@@ -241,7 +241,8 @@ final class PartitionErrands {
       if (!parts.stream().allMatch(PartitionErrands::isPlain)
           || (childKeys != null && !childKeys.arePlain(parts))
           || event.keyChanged()
-          || parts.stream().anyMatch(each -> newItems.concerns(each) || SecondRows.concerns(context, each))
+          || parts.stream()
+              .anyMatch(each -> newItems.concerns(each) || SecondRows.concerns(context, each))
           || parts.stream().anyMatch(movedRows::mayBeHalf)) {
         return false;
       }

@@ -2,12 +2,12 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.RowFacts;
-import io.freshet.sources.rows.RowEvent;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.model.Life;
 import io.freshet.model.LogEvent;
+import io.freshet.sources.rows.RowEvent;
+import io.freshet.sources.rows.RowFacts;
 import io.freshet.sources.stream.Letter;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +89,15 @@ record ReadEvent(
 
   ReadEvent with(Trait trait) {
     return new ReadEvent(
-        event, inStream, Sets.union(traits, Set.of(trait)), unsure, log, life, transaction, sentAt, row);
+        event,
+        inStream,
+        Sets.union(traits, Set.of(trait)),
+        unsure,
+        log,
+        life,
+        transaction,
+        sentAt,
+        row);
   }
 
   ReadEvent afterHoleAt(long offset) {
@@ -119,7 +127,8 @@ record ReadEvent(
         requireNonNull(log).with(images),
         life,
         transaction,
-        sentAt, row);
+        sentAt,
+        row);
   }
 
   /** This change, so placed that a later one loses to it, and so does each copy of that. */
@@ -133,7 +142,8 @@ record ReadEvent(
         requireNonNull(log).at(position),
         life,
         transaction,
-        sentAt, row);
+        sentAt,
+        row);
   }
 
   /** Whether it is kept as a letter for the sweep's thread to settle. */

@@ -2,7 +2,6 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.GroupWriters;
 import com.google.common.collect.Iterables;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
@@ -11,6 +10,7 @@ import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.rows.GroupWriters;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;

@@ -71,7 +71,10 @@ record RowChecks(KafkaSource source, Context context) implements DoubtfulIds.Eve
   @Override
   public @Nullable Change oldRowOf(Reading delete) {
     KafkaEvent event = eventOf(delete);
-    return source.reader.read(event.withValue(Envelope.asRow(requireNonNull(event.value())))).change();
+    return source
+        .reader
+        .read(event.withValue(Envelope.asRow(requireNonNull(event.value()))))
+        .change();
   }
 
   @Override

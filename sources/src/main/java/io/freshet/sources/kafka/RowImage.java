@@ -2,13 +2,13 @@ package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
 
-import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.Names;
 import io.freshet.sources.rows.RowFacts;
 import io.freshet.sources.rows.ShiftedUuids;
+import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.sources.support.JsonMapping;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -73,7 +73,9 @@ final class RowImage {
     }
     return new RowFacts(
         envelope.is("d") ? List.of() : absentIn(envelope),
-        key == null || isOfChildren || (event.key() != null && isJustTheId(key)) ? null : key.toString(),
+        key == null || isOfChildren || (event.key() != null && isJustTheId(key))
+            ? null
+            : key.toString(),
         key != null && hasMadeUpKey(envelope, key),
         spellings,
         isIdInDoubt,

@@ -4,10 +4,10 @@ import static io.freshet.sources.kafka.Columns.text;
 import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNullElse;
 
-import io.freshet.model.config.Names;
-import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
+import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.values.ColumnType;
 import java.time.Duration;
@@ -23,7 +23,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** Finds the columns that can never fill their fields, in the schema of a topic's newest event. */
-record SchemaCheck(RowValues values, RowImage image, Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events) {
+record SchemaCheck(
+    RowValues values, RowImage image, Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events) {
   /** A partition may end in a tombstone and a transaction's marker. */
   private static final int LAST_RECORDS = 3;
 

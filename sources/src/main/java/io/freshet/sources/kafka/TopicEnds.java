@@ -55,7 +55,8 @@ final class TopicEnds implements Running {
    * @param readUpTo hears how current the reader is, if missing topics are left out
    * @param gate has events that were returned, and count as unread
    */
-  TopicEnds(Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo, NewItemGate gate) {
+  TopicEnds(
+      Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo, NewItemGate gate) {
     this.gate = gate;
     this.admin = admin;
     this.source = source;

@@ -2,14 +2,14 @@ package io.freshet.sources.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.sources.rows.SecondRows;
-import io.freshet.sources.rows.DoubtfulIds;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.rows.DoubtfulIds;
+import io.freshet.sources.rows.SecondRows;
 import io.freshet.sources.stream.EarlyHolds;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
@@ -428,11 +428,8 @@ final class TopicReader {
       throws InterruptedException {
     for (List<Reading> some : RowChecks.parts(readings)) {
       for (List<Reading> part : BehindSnapshot.parts(withTheirIds(some, topics))) {
-        behindSnapshot.noteStagedBut(
-            row ->
-                movedRows.hasWaiting(row)
-                    || sharedKeys.hasWaiting(row)
-                    || secondRows.hasWaiting(row));
+        behindSnapshot.noteStagedBut(row ->
+            movedRows.hasWaiting(row) || sharedKeys.hasWaiting(row) || secondRows.hasWaiting(row));
         stageUnlessKeyIsTaken(
             ofSingleRows(behindSnapshot.passed(part, withheld.read(behindSnapshot.toRead(part)))),
             topics);
@@ -440,7 +437,8 @@ final class TopicReader {
     }
     if (!behindSnapshot.isEmpty()) {
       stageUnlessKeyIsTaken(
-          ofSingleRows(overdueBehindSnapshot(!readings.isEmpty(), ends.readUpTo(consumer))), topics);
+          ofSingleRows(overdueBehindSnapshot(!readings.isEmpty(), ends.readUpTo(consumer))),
+          topics);
     } else if (sent != null && sent.end()) {
       sent = null;
     }
@@ -507,7 +505,14 @@ final class TopicReader {
                 behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
             .toList();
     safeOffsets.keepBefore(
-        Stream.of(halves, behind, movedRows.firstOverflown(), newItems.waiting(), secondRows.waiting()).flatMap(Collection::stream).toList());
+        Stream.of(
+                halves,
+                behind,
+                movedRows.firstOverflown(),
+                newItems.waiting(),
+                secondRows.waiting())
+            .flatMap(Collection::stream)
+            .toList());
     withheld.holdForGood(movedRows.takeOverflow());
     withheld.holdOnly(Stream.concat(movedRows.waiting().stream(), due.stream()).toList());
     withheld.holdForGood(behindSnapshot.takeSkipped().stream().filter(withheld::mayHide).toList());

@@ -2,11 +2,8 @@ package io.freshet.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Collectors;
-import io.freshet.model.CaseFolding;
-import java.util.concurrent.Future;
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.ByteString;
+import io.freshet.model.CaseFolding;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -33,7 +30,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A source of {@code type: postgres}. */
@@ -97,7 +97,8 @@ public final class PostgresSource implements Source {
 
   @Override
   public Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
-    return caseless.thenApply(groups -> groups.contains(group.id()));
+    // This connector would pay the debt by which a group of children is withheld.
+    return caseless.thenApply(groups -> !group.many() && groups.contains(group.id()));
   }
 
   void noteTables(List<Table> tables) {

@@ -141,7 +141,8 @@ public record Sweep(
         continue;
       }
       ItemId id = row.getKey();
-      if (cell.owed() != null || Context.claimsRow(group, owns(), cell)) {
+      if ((cell.owed() != null && !cell.isHeldForOtherSpelling())
+          || Context.claimsRow(group, owns(), cell)) {
         Verdict verdict = evidence.judge(id, cell, shard);
         verdicts.add(verdict);
         if (verdict == Verdict.GONE

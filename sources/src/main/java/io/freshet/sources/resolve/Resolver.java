@@ -183,7 +183,7 @@ public final class Resolver implements Running {
       }
       boolean started = false;
       for (Staging.Debt debt : page) {
-        started |= tryIfDue(debt);
+        started |= !debt.isForOtherSpelling() && tryIfDue(debt);
       }
       startedAny |= started;
       if (last) {

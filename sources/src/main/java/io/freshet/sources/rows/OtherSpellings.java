@@ -153,8 +153,7 @@ public final class OtherSpellings {
       }
       Map<String, ItemId> added = new HashMap<>();
       boolean hasChanged = takeWritten(added);
-      boolean isDue =
-          System.nanoTime() - scanAt >= 0 && requireNonNullElse(hasLetters, true);
+      boolean isDue = System.nanoTime() - scanAt >= 0 && requireNonNullElse(hasLetters, true);
       if (!hasChanged && !isDue) {
         continue;
       }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What one change event shows of its row, beside the values that fill the group.
  *
  * @param absent the mapped columns that the new row lacks altogether
- * @param key the record's key, which tells two rows of one id apart. It
- *     is empty if the table has none, and null in an update or if it is just the id
+ * @param key the record's key, which tells two rows of one id apart. It is empty if the table has
+ *     none, and null in an update or if it is just the id
  * @param hasMadeUpKey whether it is a delete whose key may hold a default in place of a value that
  *     the database did not log
  * @param spellings the ids that the event may stand for, the likeliest first; empty if it has only

@@ -75,7 +75,8 @@ public final class SecondRows implements AutoCloseable {
    * @param place null unless that is a living row of a database's
    * @param snapshot the position of the last snapshot that had the row
    */
-  private record Last(Change.@Nullable Place place, long snapshot, long aheadUntil, boolean hides) {}
+  private record Last(
+      Change.@Nullable Place place, long snapshot, long aheadUntil, boolean hides) {}
 
   private final Context context;
   private final String source;
@@ -99,7 +100,9 @@ public final class SecondRows implements AutoCloseable {
     this.maxBytes = maxBytes;
   }
 
-  /** Takes an operator's word that each id has one row again, and says whether that was in doubt. */
+  /**
+   * Takes an operator's word that each id has one row again, and says whether that was in doubt.
+   */
   public static boolean vouch(Context context, String source) throws InterruptedException {
     List<Gap> open = context.gaps().of(source, Doubt.SECOND_ROWS);
     for (Gap gap : open) {
@@ -279,7 +282,8 @@ public final class SecondRows implements AutoCloseable {
               .filter(each -> isFull || readUpToNanos - each.sinceNanos >= GRACE.toNanos())
               .toList();
       if (!due.isEmpty()) {
-        FutureTask<List<Suspect>> scan = new FutureTask<>(() -> RowHistory.provenAmong(due, topics));
+        FutureTask<List<Suspect>> scan =
+            new FutureTask<>(() -> RowHistory.provenAmong(due, topics));
         Thread.ofPlatform().daemon().name("kafka-rows-" + source).start(scan);
         judged = due;
         verdict = scan;
@@ -289,7 +293,9 @@ public final class SecondRows implements AutoCloseable {
       return List.of();
     }
     List<Suspect> proven =
-        Task.await(verdict).stream().filter(each -> each.equals(suspects.get(each.target))).toList();
+        Task.await(verdict).stream()
+            .filter(each -> each.equals(suspects.get(each.target)))
+            .toList();
     verdict = null;
     if (!proven.isEmpty() && !mayHaveLostDeletes()) {
       report(proven.getFirst());
@@ -313,7 +319,9 @@ public final class SecondRows implements AutoCloseable {
     String reason =
         "the table has two rows with the id %s, but the group %s takes one for each. Until that is mended, no event lifts a takedown. %s"
             .formatted(
-                Names.quote(suspect.target.id().toString()), group.name(), REMEDY.formatted(source));
+                Names.quote(suspect.target.id().toString()),
+                group.name(),
+                REMEDY.formatted(source));
     context.gaps().open(Doubt.SECOND_ROWS, source, group.id(), "", reason);
     isProven = true;
   }

@@ -11,7 +11,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
-import io.freshet.staging.rules.Holds;
 import java.util.List;
 
 /**
@@ -24,7 +23,7 @@ record SpellingHold(GroupSpec group) {
 
   boolean isOn(Cell cell) {
     if (!group.many()) {
-      return Holds.stampOf(cell) == Cell.OTHER_SPELLING;
+      return cell.isHeldForOtherSpelling();
     }
     return cell.owed() != null
         && ChildList.read(cell.valueOrEmpty(_ -> Fields.EMPTY)).stream()

@@ -77,13 +77,16 @@ public final class TailProbe implements AutoCloseable {
     try {
       Map<TopicPartition, Long> now = consumer.endOffsets(partitions, PATIENCE);
       readLast(
-          Maps.filterEntries(now, end -> end.getValue() != (long) ends.getOrDefault(end.getKey(), 0L)));
+          Maps.filterEntries(
+              now, end -> end.getValue() != (long) ends.getOrDefault(end.getKey(), 0L)));
       ends = now;
     } catch (TopicAuthorizationException e) {
       // A login may see topics that it may not read.
       Set<String> closed = e.unauthorizedTopics();
       beside =
-          beside.stream().filter(each -> !closed.contains(each.topic())).collect(Collectors.toSet());
+          beside.stream()
+              .filter(each -> !closed.contains(each.topic()))
+              .collect(Collectors.toSet());
       forbidden.addAll(closed);
       throw e;
     }

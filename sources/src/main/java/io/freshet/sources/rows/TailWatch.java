@@ -35,7 +35,8 @@ public final class TailWatch implements Running {
   /**
    * @param ends for each probe that can hide; null if it has failed
    */
-  private record Look(StagedTails tails, @Nullable Map<TailProbe, Map<TopicPartition, Long>> ends) {}
+  private record Look(
+      StagedTails tails, @Nullable Map<TailProbe, Map<TopicPartition, Long>> ends) {}
 
   private final Supplier<List<TailProbe>> opener;
   private final Semaphore wanted = new Semaphore(0);
@@ -114,7 +115,8 @@ public final class TailWatch implements Running {
     return look.ends() != null
         && committed.keySet().containsAll(look.ends().keySet())
         && look.ends().entrySet().stream()
-            .allMatch(probe -> reach(requireNonNull(committed.get(probe.getKey())), probe.getValue()));
+            .allMatch(
+                probe -> reach(requireNonNull(committed.get(probe.getKey())), probe.getValue()));
   }
 
   private static boolean reach(Map<TopicPartition, Long> offsets, Map<TopicPartition, Long> ends) {

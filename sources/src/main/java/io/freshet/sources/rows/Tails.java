@@ -40,7 +40,9 @@ public record Tails(long atNanos, List<Tail> partitions, boolean seesMarkers) {
       Commit last = tail.commit();
       if (last.follows(commit)) {
         isFollowed = true;
-      } else if (tail.canHide() && last.isBeside(commit) && !hasLasted(DRAINED, tail.movedAtNanos())) {
+      } else if (tail.canHide()
+          && last.isBeside(commit)
+          && !hasLasted(DRAINED, tail.movedAtNanos())) {
         // The producer keeps its order only within a partition.
         return false;
       } else if (last.isOf(commit) && tail.movedAtNanos() - heard > 0) {

@@ -63,7 +63,8 @@ public final class VanishedColumns {
     names = Set.copyOf(columns.values());
   }
 
-  public List<Reading> passed(Context context, String source, List<Reading> readings) throws InterruptedException {
+  public List<Reading> passed(Context context, String source, List<Reading> readings)
+      throws InterruptedException {
     List<Target> lacking = new ArrayList<>();
     Set<Integer> refreshed = new HashSet<>();
     for (Reading reading : readings) {
@@ -100,7 +101,8 @@ public final class VanishedColumns {
     Seen seen = known != null ? known : new Seen(Map.of());
     Map<String, Long> shown = new HashMap<>();
     if (place.sourceMillis() != 0) {
-      Sets.difference(Sets.difference(names, seen.since().keySet()), Set.copyOf(event.row().absent()))
+      Sets.difference(
+              Sets.difference(names, seen.since().keySet()), Set.copyOf(event.row().absent()))
           .forEach(column -> shown.put(column, place.sourceMillis()));
     }
     if (!refreshed.add(place.table()) && shown.isEmpty()) {
@@ -127,7 +129,8 @@ public final class VanishedColumns {
       return reading;
     }
     Change.Valued value = (Change.Valued) requireNonNull(reading.change());
-    String column = vanishedIn(event, requireNonNull(rows.get(reading.target())).cell(value.group()));
+    String column =
+        vanishedIn(event, requireNonNull(rows.get(reading.target())).cell(value.group()));
     if (column == null) {
       return reading;
     }

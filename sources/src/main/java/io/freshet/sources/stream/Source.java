@@ -1,7 +1,5 @@
 package io.freshet.sources.stream;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -19,6 +17,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -16,7 +16,9 @@ class GroupWritersTest {
     refused(alone, with(QUALITY, table("videos", "")), "reuses_ids: false");
     taken(alone, with(QUALITY, table("videos", ", reuses_ids: false")));
     taken(alone, with(QUALITY, table("videos", ", paths: {life: after.born}")));
-    taken(alone, with(", verdict: {fields: {a: boolean}, hide_when: {a: true}}", table("videos", "")));
+    taken(
+        alone,
+        with(", verdict: {fields: {a: boolean}, hide_when: {a: true}}", table("videos", "")));
   }
 
   @Test
@@ -25,7 +27,8 @@ class GroupWritersTest {
 
     taken(exposed, with(QUALITY, table("videos", ", unchecked: true, readers: 2")));
     taken(exposed, with(QUALITY.replace("double", "double, n: long"), table("videos", "")));
-    refused(exposed, with(QUALITY + QUALITY.replace("quality", "rank"), table("videos", "")), "rank");
+    refused(
+        exposed, with(QUALITY + QUALITY.replace("quality", "rank"), table("videos", "")), "rank");
   }
 
   @Test
@@ -36,9 +39,14 @@ class GroupWritersTest {
     refused(null, two, "shared_ids");
     refused(null, with("", table("videos", distinct) + table("playlists", "")), "playlists");
     refused(null, with("", table("videos", ", tables: [eu.videos, us.videos]")), "shared_ids");
-    refused(null, with("", table("videos", "").replace("topic: videos", "topic: [a, b]")), "shared");
+    refused(
+        null, with("", table("videos", "").replace("topic: videos", "topic: [a, b]")), "shared");
     taken(null, with("", table("videos", distinct) + table("playlists", distinct)));
-    taken(two, with(", rank: {many: true, fields: {n: long}}", table("videos", "") + table("playlists", "")));
+    taken(
+        two,
+        with(
+            ", rank: {many: true, fields: {n: long}}",
+            table("videos", "") + table("playlists", "")));
     refused(two, with("", table("videos", "") + table("playlists", "") + table("c", "")), "shared");
     assertThatCode(() -> GroupWriters.requireNoNewFault(null, two, false))
         .doesNotThrowAnyException();

@@ -5,17 +5,15 @@ import static io.freshet.testbed.sources.RowHistories.ITEMS;
 import static io.freshet.testbed.sources.RowHistories.STATS;
 import static io.freshet.testbed.sources.RowHistories.TABLES;
 import static io.freshet.testbed.sources.RowHistories.VERDICTS;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import io.freshet.testbed.Run;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.model.Doubt;
 import io.freshet.model.json.Json;
+import io.freshet.testbed.Run;
 import io.freshet.testbed.load.Http;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.sources.CapturedDatabase.Snapshot;
@@ -40,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**

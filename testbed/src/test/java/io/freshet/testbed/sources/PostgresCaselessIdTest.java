@@ -48,6 +48,11 @@ class PostgresCaselessIdTest extends PostgresFixture {
 
     sql("insert into verdicts values ('PAN', 'banned')");
     Rig.eventually(() -> assertThat(rig.isServed("Pan")).isFalse());
+    sql("insert into verdicts values ('other', 'fine')");
+    rig.expect("other", "verdict", "{'state':'fine'}");
+    rig.stop();
+    rig.start().expectState("mod", "running", "");
+    assertThat(rig.cell("Pan", "verdict").isHeldForOtherSpelling()).isTrue();
     sql("delete from verdicts");
     Rig.eventually(() -> assertThat(rig.isServed("Pan")).isTrue());
   }

@@ -2,11 +2,11 @@ package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.model.config.Configuration;
-import io.freshet.sources.Sources;
 import io.freshet.model.Doubt;
 import io.freshet.model.Gap;
+import io.freshet.model.config.Configuration;
 import io.freshet.sources.DeadLetter;
+import io.freshet.sources.Sources;
 import io.freshet.testbed.Run;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -118,7 +118,8 @@ class RealRowsTest {
     database.execute("insert into verdicts values (1, 'claim', 'removed')");
     database.execute("delete from verdicts where reason = 'claim'");
 
-    Rig.eventually(() -> assertThat(reasons("verdicts")).singleElement().asString().contains("many"));
+    Rig.eventually(
+        () -> assertThat(reasons("verdicts")).singleElement().asString().contains("many"));
     assertThat(rig.gaps())
         .filteredOn(gap -> gap.kind() == Doubt.SECOND_ROWS)
         .singleElement()
@@ -201,11 +202,13 @@ class RealRowsTest {
         insert into verdicts values (6, 'verdict-6', 'b')
         """);
     capture(Map.of());
-    String bare = yaml(CATALOG, source("videos", "catalog", "") + source("verdicts", "catalog", ""));
+    String bare =
+        yaml(CATALOG, source("videos", "catalog", "") + source("verdicts", "catalog", ""));
     assertThat(Sources.refusalAsFirst(Configuration.parse(bare), false).orElseThrow())
         .hasMessageContaining("shared_ids");
 
-    String apart = bare.replace("unchecked", "shared_ids: false, paths: {id: after.name}, unchecked");
+    String apart =
+        bare.replace("unchecked", "shared_ids: false, paths: {id: after.name}, unchecked");
     assertThat(Sources.refusalAsFirst(Configuration.parse(apart), false)).isEmpty();
     start(apart);
     rig.expect("verdict-6", "catalog", "{'title':'b'}");
@@ -297,7 +300,8 @@ class RealRowsTest {
     assertThat(rig.letters("videos")).isEmpty();
 
     database.execute("insert into videos values ('%s', 'c')".formatted(streamedInDoubt));
-    Rig.eventually(() -> assertThat(reasons("videos")).singleElement().asString().contains("char(36)"));
+    Rig.eventually(
+        () -> assertThat(reasons("videos")).singleElement().asString().contains("char(36)"));
     database.execute("alter table videos modify id char(36)");
     database.signal(CapturedDatabase.Snapshot.BLOCKING, "videos");
     rig.expect(streamedInDoubt, "catalog", "{'title':'c'}");
@@ -347,7 +351,13 @@ class RealRowsTest {
   private String source(String table, String group, String settings) {
     return "  %s: {type: kafka, brokers: '%s', topic: %s.%s, group: %s, format: debezium, unchecked: true, connect: {url: '%s'}%s}\n"
         .formatted(
-            table, broker.address(), name, database.qualified(table), group, connect.url(), settings);
+            table,
+            broker.address(),
+            name,
+            database.qualified(table),
+            group,
+            connect.url(),
+            settings);
   }
 
   private List<String> servedAmong(int first, int last) {

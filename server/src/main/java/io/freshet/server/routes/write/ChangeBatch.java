@@ -2,7 +2,6 @@ package io.freshet.server.routes.write;
 
 import static java.util.Objects.requireNonNull;
 
-import io.freshet.runtime.level.Level;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.freshet.model.Change;
@@ -16,6 +15,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.ChangeReader;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.runtime.level.Level;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;

@@ -83,7 +83,8 @@ public final class ChangeRoutes {
           "the cluster takes no writes while a backup is loaded into it");
     }
     ChangeReader reader = reader(configuration, origin, asOf);
-    ChangeBatch batch = new ChangeBatch(call, configuration, reader, meant, origin, backend.environment().level());
+    ChangeBatch batch =
+        new ChangeBatch(call, configuration, reader, meant, origin, backend.environment().level());
     return batch
         .read()
         .thenCompose(_ -> requireReached(asOf.merge(correct)))
