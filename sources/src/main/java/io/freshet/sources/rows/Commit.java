@@ -33,7 +33,7 @@ public record Commit(String connector, String name, long millis, long order, Kin
     }
     // A quiet topic may end in a record of an earlier log, whose positions were higher.
     return isBeside(change)
-        && (order != 0 && change.order != 0
+        && ((order != 0 && change.order != 0)
             ? order > change.order && millis >= change.millis - LogOrder.LONGEST_STATEMENT_MILLIS
             : millis > change.millis);
   }

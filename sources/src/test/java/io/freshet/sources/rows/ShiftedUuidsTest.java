@@ -18,8 +18,8 @@ class ShiftedUuidsTest {
       long version = random.nextInt(1, 9);
       UUID uuid =
           new UUID(
-              ((random.nextLong() >>> 8 * leading) & ~0xf000L) | version << 12,
-              (random.nextLong() >>> 2 | Long.MIN_VALUE) & -1L << 8 * trailing);
+              ((random.nextLong() >>> (8 * leading)) & ~0xf000L) | (version << 12),
+              ((random.nextLong() >>> 2) | Long.MIN_VALUE) & (-1L << (8 * trailing)));
 
       List<String> readings = ShiftedUuids.readingsOf(asStreamed(uuid));
       String valid = ShiftedUuids.onlyValidAmong(readings);
