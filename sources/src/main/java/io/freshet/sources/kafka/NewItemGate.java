@@ -1,8 +1,9 @@
 package io.freshet.sources.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.rows.Commit;
@@ -57,8 +58,8 @@ final class NewItemGate implements AutoCloseable {
     return source.ofItsDatabase.entrySet().stream()
         .filter(other ->
             other.getValue() != configuration.owner()
-                && configuration.group(other.getValue()) instanceof GroupSpec group
-                && configuration.valueCanHide(group))
+                && configuration.valueCanHide(
+                    requireNonNull(configuration.group(other.getValue()))))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -94,8 +95,8 @@ final class NewItemGate implements AutoCloseable {
         insert ->
             !insert.event().isCreation()
                 || (source.neverReusesIds
-                    && insert.target() instanceof Target item
-                    && (deleted.contains(item) || isEnding.test(item)));
+                    && (deleted.contains(insert.target())
+                        || isEnding.test(requireNonNull(insert.target()))));
     List<Reading> passed = items.passed(readings, hasMoved.negate(), System.nanoTime());
     passed.addAll(releasedDownTo(maxBytes));
     return passed;

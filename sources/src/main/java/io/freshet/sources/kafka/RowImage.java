@@ -106,14 +106,18 @@ final class RowImage {
     if (value.isIntegralNumber()
         && value.canConvertToLong()
         && value.longValue() < 0
-        && envelope.schemaOf(column) instanceof JsonNode schema
-        && text(schema.path("parameters").path("__debezium.source.column.type"))
-            .contains("UNSIGNED")) {
+        && isUnsigned(envelope.schemaOf(column))) {
       throw new InvalidInputException(
           ("the unsigned column %s came as %s; set Debezium's bigint.unsigned.handling.mode=precise,"
                   + " and have it take a snapshot")
               .formatted(Names.quote(column), value));
     }
+  }
+
+  private static boolean isUnsigned(@Nullable JsonNode schema) {
+    return schema != null
+        && text(schema.path("parameters").path("__debezium.source.column.type"))
+            .contains("UNSIGNED");
   }
 
   /** The mapped columns that the record's new row lacks; none if it is no envelope with one. */

@@ -331,7 +331,8 @@ public final class SecondRows implements AutoCloseable {
   }
 
   public boolean hasWaiting(Target row) {
-    return suspects.get(row) instanceof Suspect suspect && !suspect.waiting.isEmpty();
+    Suspect suspect = suspects.get(row);
+    return suspect != null && !suspect.waiting.isEmpty();
   }
 
   public List<Reading> waiting() {
