@@ -9,7 +9,7 @@ Each event has one of three ends. It takes effect if the events prove what it me
 - Rows of different tables or keys are different rows, and stored ones are still found: `ChildKeys`, `FormerIds` and `SharedKeys`.
 - A delete and an insert may be one update: `MovedRows`.
 - A sweep needs a whole snapshot, and spares what is newer: `SnapshotLog`, `SnapshotEnds` and `TopicReload`.
-- A row in doubt gets a hold, like a dead letter's but with a fixed stamp: `WithheldRows` and `RowsOfOtherNames`. That needed no new format. A node of 0.5.0 shows such an owner as pending, and not as hidden.
+- A row in doubt gets a hold, like a dead letter's but with a fixed stamp: `WithheldRows` and `RowsInQuestion`. That needed no new format. A node of 0.5.0 shows such an owner as pending, and not as hidden.
 
 ## Where the rule was narrowed
 

@@ -1,6 +1,6 @@
 # protobuf-new-branch-lifts-takedown
 
-Status: open
+Status: fixed
 Rank: 2
 
 An event with a new branch of a Protobuf `oneof` lifts a takedown, where the same JSON is a dead letter.
@@ -15,13 +15,13 @@ Every unset field is translated as `null`, which says that it is empty on purpos
 
 ## The fix
 
-`cbf88c0b` left a branch out whenever another was set, and was undone: it [refused sound events](oneof-of-known-branches-is-refused.md) of sources that work on 0.5.0.
-A branch should be missing only if the mapping does not know the one that is set, and only from level 4. The translator does not see the mapping yet.
+An earlier fix left out every unset branch, and was undone since it [refused sound events](oneof-of-known-branches-is-refused.md).
+Now an unset field states nothing, so it lifts nothing. `BinaryEvent` also refuses an event whose set branch no path reads, if another branch of that `oneof` can hide. Other unread fields do not matter.
 
 ## The test
 
-`testbed/open-bugs/connectors/protobuf-new-branch-lifts-takedown`, which is expected to fail.
+`UnreadEventsTest.unknownBranchOfAOneofWithholdsItsItemAndAKnownOneDoesNot`.
 
 ## The cost
 
-None yet.
+A harmless branch that nothing reads must be listed in `paths.ignore`, as the same key must in JSON.

@@ -1,6 +1,6 @@
 # registry-outage-stops-known-schemas
 
-Status: open
+Status: fixed
 Rank: 3
 
 A change of configuration forgets the known schemas, so the source then stops while the registry is down. Replies say so.
@@ -15,12 +15,12 @@ The cache belongs to `SchemaRegistry`, which each new `KafkaSource` makes anew.
 
 ## The fix
 
-None has been tried. Keep the cache while the source's `schema_registry` is unchanged.
+A source hands its schemas to the next one of its name on the same node, if the registry's URL is the same. A reader that waits for a schema now stays at its event, while `TopicScout` hides the items of the takedowns and deletes behind it.
 
 ## The test
 
-`testbed/open-bugs/connectors/registry-outage-stops-known-schemas`, which is expected to fail.
+`UnreadEventsTest.knownSchemasOutlastAChangeOfConfiguration` and `takedownOfAKnownSchemaDoesNotWaitBehindAnUnknownOne`.
 
 ## The cost
 
-None yet.
+Edits behind an unknown schema still wait, and replies say so. A node that starts during the outage knows no schema. A registry that was emptied and reuses its ids now needs a restart of the nodes.

@@ -1,6 +1,6 @@
 # unreadable-delete-and-insert-ends-item
 
-Status: open
+Status: fixed
 Rank: 2
 
 While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups.
@@ -15,12 +15,12 @@ The delete cannot be read, but its tombstone's key can. `TopicReader` takes that
 
 ## The fix
 
-None was tried. Such a tombstone would have to wait with its delete's letter, and a replay would have to pair letters as `MovedRows` pairs events.
+A tombstone after an unreadable event of its key becomes a letter too, and so does a waiting delete before one. A replay sends such deletes after their row's other letters, and `ReplayedDeletes` drops one whose row has gone on. See [the design](../unread-events.md).
 
 ## The test
 
-[Its case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py), which is expected to fail.
+`UnreadEventsTest.unreadDeleteAndInsertAreOneUpdateThoughEachIsReplayedAlone`, and `UnreadHistoriesTest`.
 
 ## The cost
 
-None.
+An unreadable delete leaves two letters, and its item is hidden but not deleted until their replay.

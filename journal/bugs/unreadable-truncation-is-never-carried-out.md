@@ -1,6 +1,6 @@
 # unreadable-truncation-is-never-carried-out
 
-Status: open
+Status: fixed
 Rank: 2
 
 A truncation that became a dead letter because the schema registry lacked its schema is never carried out, so its rows stay served.
@@ -15,12 +15,12 @@ By reading: the stream files a truncation as a chore, but an unreadable event as
 
 ## The fix
 
-None has been tried. File a replayed chore as a chore, and let an unreadable event without a key name its source.
+The letter names its source, since it names no item. Its replay files it as a truncation, and the sweeper looks for such letters once a second. The source stays named until the rows are withdrawn.
 
 ## The test
 
-`testbed/open-bugs/connectors/unreadable-truncation-is-never-carried-out`, which is expected to fail.
+`UnreadEventsTest.unreadTruncationNamesItsSourceAndIsCarriedOutByItsReplay`.
 
 ## The cost
 
-None yet.
+Two small reads of the letters' shard a second, for each Debezium source.

@@ -5,15 +5,18 @@ import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.sources.rows.VanishedColumns;
 import io.freshet.sources.stream.Source.Problem;
+import io.freshet.sources.support.JsonPath;
 import io.freshet.sources.values.ColumnType;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -63,7 +66,23 @@ record SchemaCheck(
                 .ifPresent(problems::add);
           }
         });
+    misfitOfDeleted(ofEvent, topic).ifPresent(problems::add);
     return problems;
+  }
+
+  private Optional<Problem> misfitOfDeleted(JsonNode ofEvent, String topic) {
+    JsonPath deleted = values.mapping().deleted();
+    ColumnType type =
+        deleted == null
+            ? null
+            : ConnectValues.typeOf(RowValues.schemaAt(ofEvent, deleted.pointer()));
+    return deleted == null || type == null || type.canFill(FieldType.BOOLEAN)
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "paths.deleted is %s, which in %s is never true or false"
+                    .formatted(deleted.text(), topic),
+                "if it is the time of a soft delete, map it to a field, and name that under serve.until"));
   }
 
   private List<Problem> absentColumns(KafkaEvent event, String topic) {

@@ -254,6 +254,16 @@ class SchemaRegistryTest extends KafkaFixture {
     assertThat(check(withRegistry()).out()).contains("title in " + topic, "Date");
   }
 
+  @Test
+  void checkNamesATimeThatIsTakenForTheMarkOfADelete() throws IOException {
+    String time = "{'type':'long','logicalType':'timestamp-millis'}";
+    register(1, ITEM.formatted("{'name':'deleted','type':['null'," + time + "]}"));
+    sendAvro("a", 1, 1, 0);
+    bytes.flush();
+
+    assertThat(check(withRegistry()).out()).contains("paths.deleted", "serve.until");
+  }
+
   private Run check(String settings) throws IOException {
     String yaml = yaml(settings + ", paths: {fields: .}").replace("title: text", "title: boolean");
     Path file = Files.writeString(folder.resolve("freshet.yaml"), yaml);

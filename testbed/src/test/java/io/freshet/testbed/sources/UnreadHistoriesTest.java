@@ -192,7 +192,7 @@ class UnreadHistoriesTest extends KafkaFixture {
               fits ? kind : Kind.PARTIAL,
               random.nextInt(3) == 0,
               random.nextBoolean(),
-              !isDebezium && encoding != Encoding.JSON && random.nextInt(6) == 0));
+              !isDebezium && encoding != Encoding.JSON && random.nextInt(2) == 0));
     }
     return history;
   }
