@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import io.freshet.model.config.ZonedBounds;
+import io.freshet.model.config.FieldRef;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -136,6 +138,16 @@ public final class Sources implements AutoCloseable {
               .sources.forEach(
                   (name, source) -> source.requireCheckedAfter(earlier.get(name), true));
         },
+        Thread::startVirtualThread);
+  }
+
+  /** Fails if a change brings a bound of {@code serve} that lacks a zone. It may contact servers. */
+  public static CompletableFuture<Void> requireZones(@Nullable Configuration present, Configuration next) {
+    Configuration noted = ZonedBounds.notedIn(next, present).indexes().getLast();
+    List<FieldRef> bounds = ZonedBounds.needingZones(noted).stream()
+        .filter(bound -> present == null || !ZonedBounds.needingZones(present).contains(bound)).toList();
+    return CompletableFuture.runAsync(
+        () -> new Blocks(noted).sources.values().forEach(source -> source.requireZonesFor(bounds)),
         Thread::startVirtualThread);
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.cli.bulk;
 
+import java.time.ZoneId;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.cli.files.Column;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
@@ -72,6 +74,7 @@ record Target(
           if (links.contains(name)) {
             column = column.asLink();
           }
+          column = column.reading(localTimesOf(spec, name));
           List<String> listed = texts(spec.path("hide_when").path(name));
           columns.add(
               (canHide.contains(name) || !listed.isEmpty()) ? column.hidingAt(listed) : column);
@@ -115,6 +118,15 @@ record Target(
       }
     }
     return Json.MAPPER.writeValueAsBytes(line);
+  }
+
+  /** An import is never in force, so it assumes no zone for any bound of {@code serve}. */
+  private static LocalTimes localTimesOf(JsonNode group, String field) {
+    String zone = group.path("time_zones").path(field).stringValue(null);
+    return new LocalTimes(
+        zone == null ? null : ZoneId.of(zone),
+        texts(group.path("serve_from")).contains(field),
+        zone == null && texts(group.path("serve")).contains(field));
   }
 
   private static List<String> texts(JsonNode list) {

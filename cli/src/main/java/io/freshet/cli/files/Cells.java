@@ -66,7 +66,8 @@ final class Cells {
           text.startsWith("[")
               ? JsonLinesTable.parseJson(text)
               : ISO_DAY.matcher(text).lookingAt()
-                  ? NODES.stringNode(times.read(text, column).toString())
+                  // A field that shares the version's column does not lend it its zone.
+                  ? NODES.stringNode(times.read(text, "").toString())
                   : NODES.numberNode(numbers.read(text, true));
       case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
       case BOOLEAN -> ConversionTable.convert(new Document(cell), type);
@@ -74,6 +75,10 @@ final class Cells {
       case VECTOR -> ConversionTable.convert(new Scalar(ColumnType.TEXT, text), type);
       case JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
     };
+  }
+
+  void learn(Column column) {
+    times.learn(column);
   }
 
   /** The cells so far were the sample, which shows how the file spells numbers, dates and lists. */

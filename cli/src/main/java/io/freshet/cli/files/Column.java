@@ -1,5 +1,6 @@
 package io.freshet.cli.files;
 
+import io.freshet.model.config.LocalTimes;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.json.Json;
 import io.freshet.sources.values.Takedowns;
@@ -26,7 +27,7 @@ public record Column(
     boolean required,
     List<String> hiding,
     boolean canHide,
-    boolean holdsIds) {
+    boolean holdsIds, LocalTimes localTimes) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
@@ -35,28 +36,33 @@ public record Column(
 
   public static Column id(FileOptions options) {
     return new Column(
-        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false, true);
+        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false, true, LocalTimes.IN_UTC);
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
     return new Column(
-        name, options.columns.getOrDefault(name, name), type, false, List.of(), false, false);
+        name, options.columns.getOrDefault(name, name), type, false, List.of(), false, false, LocalTimes.IN_UTC);
   }
 
   public static Column version(String header) {
-    return new Column(header, header, null, true, List.of(), false, false);
+    return new Column(header, header, null, true, List.of(), false, false, LocalTimes.IN_UTC);
   }
 
   /** The column of a field that can hide an item, by these keywords or otherwise. */
   public Column hidingAt(List<String> keywords) {
     boolean hasCodes =
         type == FieldType.KEYWORD && keywords.stream().anyMatch(DIGITS.asMatchPredicate());
-    return new Column(name, header, type, required, keywords, true, holdsIds || hasCodes);
+    return new Column(name, header, type, required, keywords, true, holdsIds || hasCodes, localTimes);
   }
 
   /** The column of a field that names the parent of a linked group. */
   public Column asLink() {
-    return new Column(name, header, type, required, hiding, canHide, true);
+    return new Column(name, header, type, required, hiding, canHide, true, localTimes);
+  }
+
+  /** The column of a timestamp field that reads times without a zone in this way. */
+  public Column reading(LocalTimes times) {
+    return new Column(name, header, type, required, hiding, canHide, holdsIds, times);
   }
 
   /** A file does not say how its source compared text, so a takedown counts in any spelling. */

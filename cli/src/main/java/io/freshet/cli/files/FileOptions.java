@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,8 +99,8 @@ public final class FileOptions {
       names = "--time-zone",
       order = 55,
       paramLabel = "ZONE",
-      description = "Of times that name none, such as Europe/Paris (default: UTC).")
-  ZoneId timeZone = ZoneOffset.UTC;
+      description = "Of times that name none, such as Europe/Paris (default: the field's time_zone, else UTC).")
+  @Nullable ZoneId timeZone;
 
   /** Of the fields that have none of their own. */
   @Nullable String listSeparator;

@@ -1,5 +1,7 @@
 package io.freshet.cli.files;
 
+import io.freshet.model.json.ValueReader;
+import io.freshet.model.config.LocalTimes;
 import com.google.common.base.Strings;
 import io.freshet.cli.files.FileOptions.DateDigits;
 import io.freshet.cli.files.FileOptions.DateOrder;
@@ -61,7 +63,10 @@ final class Times {
 
   private final @Nullable DateOrder told;
   private final @Nullable DateDigits toldDigits;
-  private final ZoneId zone;
+  private final @Nullable ZoneId toldZone;
+
+  /** By column. Any other is in UTC. */
+  private final Map<String, LocalTimes> ofFields = new HashMap<>();
 
   private final Evidence<DateOrder> dottedOrder = new Evidence<>();
   private final Evidence<DateOrder> otherOrder = new Evidence<>();
@@ -92,7 +97,20 @@ final class Times {
   Times(FileOptions options) {
     told = options.dateOrder;
     toldDigits = options.dateDigits;
-    zone = options.timeZone;
+    toldZone = options.timeZone;
+  }
+
+  void learn(Column column) {
+    ofFields.put(column.name(), column.localTimes());
+  }
+
+  private Instant momentOf(LocalDateTime time, String column) {
+    LocalTimes ofField = ofFields.getOrDefault(column, LocalTimes.IN_UTC);
+    if (toldZone == null && ofField.needsZone()) {
+      throw new AmbiguityException(
+          "the time " + time + " names no zone, and decides when its item is served; name the zone, as in --time-zone Europe/Paris or --time-zone UTC");
+    }
+    return ValueReader.momentOf(time, toldZone == null ? ofField : new LocalTimes(toldZone, ofField.startsServing(), false), column);
   }
 
   Instant read(String text, String column) {
@@ -101,12 +119,12 @@ final class Times {
         return fromDigits(text, column);
       }
       Matcher clock = CLOCK.matcher(text);
-      return clock.find()
-          ? date(text.substring(0, clock.start()))
-              .atTime(time(clock))
-              .atZone(zone(clock))
-              .toInstant()
-          : date(text).atStartOfDay(zone).toInstant();
+      if (!clock.find()) {
+        return momentOf(date(text).atStartOfDay(), column);
+      }
+      LocalDateTime time = date(text.substring(0, clock.start())).atTime(time(clock));
+      ZoneOffset offset = offset(clock);
+      return offset == null ? momentOf(time, column) : time.toInstant(offset);
     } catch (DateTimeException e) {
       throw new InvalidInputException(
           "expected a date or a time such as 2026-03-01T09:30:00Z, but found " + Names.quote(text));
@@ -125,7 +143,7 @@ final class Times {
   private Instant fromDigits(String digits, String column) {
     int length = digits.length();
     if (length == 8 || length == 14 || toldDigits == DateDigits.CALENDAR) {
-      return LocalDateTime.parse(digits, COMPACT).atZone(zone).toInstant();
+      return momentOf(LocalDateTime.parse(digits, COMPACT), column);
     }
     if (toldDigits == null
         && !digitRuns
@@ -216,11 +234,11 @@ final class Times {
             Strings.padEnd(Objects.requireNonNullElse(clock.group("fraction"), ""), 9, '0')));
   }
 
-  private ZoneId zone(Matcher clock) {
+  private static @Nullable ZoneOffset offset(Matcher clock) {
     if (clock.group("offset") != null) {
       return ZoneOffset.of(clock.group("offset"));
     }
-    return clock.group("zone") != null ? ZoneOffset.UTC : zone;
+    return clock.group("zone") != null ? ZoneOffset.UTC : null;
   }
 
   private static int number(Matcher match, int group) {

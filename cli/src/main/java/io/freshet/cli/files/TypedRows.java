@@ -47,6 +47,7 @@ public final class TypedRows implements Closeable {
     this.columns = columns;
     texts = new CellText(table, options);
     cells = new Cells(table, options);
+    columns.forEach(cells::learn);
     guards =
         columns.stream()
             .filter(column ->

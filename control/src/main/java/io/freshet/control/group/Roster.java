@@ -1,5 +1,7 @@
 package io.freshet.control.group;
 
+import io.freshet.runtime.level.Release;
+import io.freshet.model.config.ZonedBounds;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.freshet.control.layout.Layout;
@@ -242,8 +244,11 @@ final class Roster {
           && contact.last != null
           && !contact.last.getFirstConfiguration().isEmpty()) {
         ByteString first = contact.last.getFirstConfiguration();
-        news.setConfiguration(first)
-            .setGaps(Gap.encode(FirstReadGaps.atFounding(Configuration.decode(first))));
+        Configuration decoded = Configuration.decode(first);
+        // A new cluster gets its level only with its shards.
+        boolean mayNote = layout.shards().isEmpty() || layout.level() >= Release.LEVEL_07;
+        news.setConfiguration(mayNote ? ZonedBounds.notedIn(decoded, null).encode() : first)
+            .setGaps(Gap.encode(FirstReadGaps.atFounding(decoded)));
       }
     });
     Set<String> deputies =

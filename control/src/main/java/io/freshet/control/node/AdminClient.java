@@ -1,5 +1,6 @@
 package io.freshet.control.node;
 
+import io.freshet.model.config.ZonedBounds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -138,7 +139,7 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Void> install(Configuration next) {
-    return editEverywhere(layout -> configured(layout, next));
+    return editEverywhere(layout -> configured(layout, layout.level() >= Release.LEVEL_07 ? ZonedBounds.notedIn(next, local.configuration()) : next));
   }
 
   @Override

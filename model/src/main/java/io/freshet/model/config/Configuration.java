@@ -577,8 +577,8 @@ public record Configuration(
               + FORMAT_WITH_TABLES);
     }
     long epoch = format == FORMAT ? 0 : in.varint();
-    return readFrom(
-        in, format, epoch, format >= FORMAT_RESTORING ? STEPS.get(in.varint32()) : Restoring.NO);
+    Restoring step = format >= FORMAT_RESTORING ? STEPS.get(in.varint32()) : Restoring.NO;
+    return ZonedBounds.readFrom(in, readFrom(in, format, epoch, step));
   }
 
   /** The configuration with its version and ids, for logs and the network. */
@@ -593,6 +593,7 @@ public record Configuration(
       out.varint(STEPS.indexOf(restoring));
     }
     writeTo(out, format);
+    ZonedBounds.writeTo(out, this);
     return out.toByteString();
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.model.config;
 
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -104,13 +106,14 @@ final class ConfigurationReader {
     if (reader.many.contains(root.get("owner").text())) {
       throw root.get("owner").error("an item has one row of its owner, so that cannot be `many`");
     }
+    Schedule schedule = reader.schedule(root.get("serve"));
     return new Configuration(
         version,
         owner,
-        groups,
+        ZonedBounds.appliedTo(groups, schedule),
         sources(root.get("sources")),
         new Synonyms(root.get("synonyms")),
-        reader.schedule(root.get("serve")),
+        schedule,
         yaml,
         servedYaml,
         ids.fieldIdsUsed(),
@@ -171,7 +174,7 @@ final class ConfigurationReader {
     boolean longForm = spec.json().isObject();
     if (longForm) {
       spec.allowOnly(
-          "type", "index", "weight", "phrases", "analyzer", "dimensions", "precision", "returned");
+          "type", "index", "weight", "phrases", "analyzer", "dimensions", "precision", "returned", "time_zone");
     }
     String label = (longForm ? spec.get("type") : spec).oneOf("type", TYPES);
     FieldType type = FieldType.valueOf(label.toUpperCase(Locale.ROOT));
@@ -192,7 +195,16 @@ final class ConfigurationReader {
         dimensions.isGiven() ? (int) dimensions.integer(1, FieldSpec.MAX_DIMENSIONS) : 0,
         language(optionOf(FieldType.TEXT, type, spec.get("analyzer"))),
         spec.get("returned").flagOr(true),
-        precision(optionOf(FieldType.VECTOR, type, spec.get("precision"))));
+        precision(optionOf(FieldType.VECTOR, type, spec.get("precision"))),
+        new LocalTimes(zone(optionOf(FieldType.TIMESTAMP, type, spec.get("time_zone"))), false, false));
+  }
+
+  private static @Nullable ZoneId zone(Setting zone) {
+    try {
+      return zone.isGiven() ? ZoneId.of(zone.text()) : null;
+    } catch (DateTimeException e) {
+      throw zone.error(Names.quote(zone.text()) + " is no time zone; name one such as UTC or America/Los_Angeles");
+    }
   }
 
   private static Precision precision(Setting precision) {

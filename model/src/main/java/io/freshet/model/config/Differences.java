@@ -34,7 +34,7 @@ final class Differences {
       if (!before.synonyms().equals(after.synonyms())) {
         found.inPlace("change the synonyms");
       }
-      if (!before.schedule().equals(after.schedule())) {
+      if (!before.schedule().hasTheBoundsOf(after.schedule())) {
         found.inPlace("change when items are served");
       }
     }
@@ -143,6 +143,10 @@ final class Differences {
       rebuildIf(was.dimensions() != now.dimensions(), "change dimensions" + of);
       // A resend would no longer equal what is stored.
       refuseIf(was.precision() != now.precision(), "change the precision" + of);
+      if (!Objects.equals(was.localTimes().zone(), now.localTimes().zone()) && was.type() == now.type()) {
+        refuseIf(!mayChangeZone(present, before, was, now), "move the stored times" + of + " to another zone");
+        inPlace("change time_zone" + of);
+      }
       if (was.returned() != now.returned()) {
         inPlace("change returned" + of + " to " + now.returned());
       }
@@ -150,6 +154,12 @@ final class Differences {
         inPlace("change weight" + of + " to " + now.weight());
       }
     }
+  }
+
+  /** No stored value may rest on the old zone. PostgreSQL's connector reads its table again. */
+  private static boolean mayChangeZone(Configuration present, GroupSpec group, FieldSpec was, FieldSpec now) {
+    return was.localTimes().readsLike(now.localTimes())
+        || (!present.isRetyped(group) && (was.localTimes().needsZone() || "postgres".equals(present.connectorOf(group))));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.freshet.model.config;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Fields;
@@ -15,9 +16,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from the first moment at which it is served
  * @param until the first moment at which it no longer is
+ * @param zoned the fields that {@link ZonedBounds} has noted, now or earlier
  */
-public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
+public record Schedule(@Nullable FieldRef from, @Nullable FieldRef until, Set<FieldRef> zoned) {
   public static final Schedule ALWAYS = new Schedule(null, null);
+
+  public Schedule(@Nullable FieldRef from, @Nullable FieldRef until) {
+    this(from, until, Set.of());
+  }
+
+  boolean hasTheBoundsOf(Schedule other) {
+    return Objects.equals(from, other.from) && Objects.equals(until, other.until);
+  }
 
   public boolean isSet() {
     return from != null || until != null;

@@ -163,7 +163,7 @@ public final class Conversions {
         case LONG -> value instanceof Long ? value : exact(value).longValueExact();
         case DOUBLE -> value instanceof Double ? value : real(value);
         case BOOLEAN -> value instanceof Boolean ? value : flag(value.toString());
-        case TIMESTAMP -> value instanceof Instant ? value : timestamp(value);
+        case TIMESTAMP -> value instanceof Instant ? value : timestamp(value, field);
         case VECTOR ->
             field.dimensions() == 0 || ((float[]) value).length == field.dimensions()
                 ? value
@@ -214,9 +214,9 @@ public final class Conversions {
     return (text.equals("true") || text.equals("false")) ? Boolean.valueOf(text) : null;
   }
 
-  private static Instant timestamp(Object value) {
+  private static Instant timestamp(Object value, FieldSpec field) {
     return value instanceof String text
-        ? ValueReader.timestamp(text)
+        ? ValueReader.timestamp(text, field.unrounded())
         : ValueReader.inRange(Instant.ofEpochMilli(exact(value).longValueExact()));
   }
 }

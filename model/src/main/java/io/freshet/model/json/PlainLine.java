@@ -128,7 +128,7 @@ final class PlainLine {
       }
       case BOOLEAN -> flag();
       case TIMESTAMP ->
-          string(ValueReader.MAX_KEYWORD_BYTES) ? ValueReader.timestamp(text()) : null;
+          string(ValueReader.MAX_KEYWORD_BYTES) ? ValueReader.timestamp(text(), field) : null;
       case VECTOR -> vector(field);
       case JSON -> null;
     };

@@ -1,5 +1,7 @@
 package io.freshet.model.json;
 
+import com.google.common.collect.Comparators;
+import io.freshet.model.config.LocalTimes;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Floats;
@@ -64,7 +66,7 @@ public final class ValueReader {
       case LONG -> integer(in);
       case DOUBLE -> real(in);
       case BOOLEAN -> flag(in);
-      case TIMESTAMP -> timestamp(in);
+      case TIMESTAMP -> timestamp(in, field);
       case VECTOR -> field.precision().round(vector(in, field.dimensions()));
       case JSON -> jsonText(in);
     };
@@ -72,22 +74,33 @@ public final class ValueReader {
 
   /** Reads an ISO 8601 date or time. A space may stand for the T, and no offset means UTC. */
   public static Instant timestamp(String text) {
+    return timestamp(text, LocalTimes.IN_UTC, "");
+  }
+
+  /** The same, but a time without an offset is in the field's zone. */
+  public static Instant timestamp(String text, FieldSpec field) {
+    return timestamp(text, field.localTimes(), field.name());
+  }
+
+  /** Gives a time without an offset its moment. The ends of the calendar stand for "never". */
+  public static Instant momentOf(LocalDateTime time, LocalTimes zone, String field) {
+    Instant moment = zone.momentOf(time, field);
+    return (time.getYear() < 0 || time.getYear() > 9999) ? moment : Comparators.min(Comparators.max(moment, FIRST_TIME), LAST_TIME);
+  }
+
+  private static Instant timestamp(String text, LocalTimes zone, String field) {
     Matcher time = TIMESTAMP.matcher(text);
     if (!time.matches()) {
       throw notATime(text);
     }
     try {
       int nanos = time.start(7) < 0 ? 0 : Integer.parseInt(Strings.padEnd(time.group(7), 9, '0'));
-      return inRange(
-          LocalDateTime.of(
-                  part(time, 1),
-                  part(time, 2),
-                  part(time, 3),
-                  part(time, 4),
-                  part(time, 5),
-                  part(time, 6),
-                  nanos)
-              .toInstant(time.start(8) < 0 ? ZoneOffset.UTC : ZoneOffset.of(time.group(8))));
+      LocalDateTime local = LocalDateTime.of(part(time, 1), part(time, 2), part(time, 3), part(time, 4), part(time, 5), part(time, 6), nanos);
+      if (time.start(8) >= 0) {
+        return inRange(local.toInstant(ZoneOffset.of(time.group(8))));
+      }
+      char last = text.charAt(text.length() - 1);
+      return inRange((last == 'Z' || last == 'z') ? local.toInstant(ZoneOffset.UTC) : momentOf(local, zone, field));
     } catch (DateTimeException e) {
       throw notATime(text);
     }
@@ -159,9 +172,9 @@ public final class ValueReader {
     return in.getDoubleValue() + 0.0;
   }
 
-  private static Instant timestamp(JsonParser in) {
+  private static Instant timestamp(JsonParser in, FieldSpec field) {
     if (in.hasToken(JsonToken.VALUE_STRING)) {
-      return timestamp(in.getString());
+      return timestamp(in.getString(), field);
     }
     if (!isNumber(in)) {
       throw Json.expected("an ISO 8601 time, or milliseconds since 1970", in);

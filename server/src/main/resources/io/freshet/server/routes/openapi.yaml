@@ -1471,6 +1471,10 @@ components:
                 type: object
                 additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}
               can_hide: {type: array, items: {type: string}, description: The fields whose values can hide an item.}
+              links: {type: array, items: {type: string}, description: The fields that name the parent of a linked group.}
+              serve: {type: array, items: {type: string}, description: The fields between whose times an item is served.}
+              serve_from: {type: array, items: {type: string}, description: The one of those from whose time it is served.}
+              time_zones: {type: object, additionalProperties: {type: string}, description: The time_zone of each field that has one.}
               hide_when:
                 type: object
                 description: By field, the values that hide an item.

@@ -89,7 +89,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
               value,
               field,
               isRow || mayCountDays(value, field) ? schemaAt(schema, place) : null,
-              "");
+              "", fromDebezium);
         };
     if (fromDebezium || !schema.has(ConnectJson.WRAPPED)) {
       return mapping.fieldsOf(document, decoder);
@@ -107,7 +107,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
         (value, field, place) ->
             Columns.isPlaceholder(value)
                 ? Fields.Marker.KEEP
-                : read(value, field, schemaAt(schema, place), connector));
+                : read(value, field, schemaAt(schema, place), connector, true));
   }
 
   /** The version at its path; null if there is none. */
@@ -148,7 +148,7 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
    * @param connector Debezium's name for the kind of database; empty if that is not known
    */
   private @Nullable Object read(
-      JsonNode value, FieldSpec field, @Nullable JsonNode column, String connector) {
+      JsonNode value, FieldSpec field, @Nullable JsonNode column, String connector, boolean fromDebezium) {
     Takedowns takedowns = Takedowns.of(mapping.group(), field);
     ColumnValue read =
         value.isString() && !takedowns.listed().isEmpty() && !namesJson(column, connector)
@@ -160,6 +160,9 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
               ? new Document(value)
               : ConnectValues.read(
                   value, column, (one, schema) -> untyped(one, schema, field, connector));
+    }
+    if (column != null) {
+      read = ZonelessTimes.asStored(read, column, fromDebezium, field);
     }
     return takedowns.spellLoosely(ConversionTable.read(read, field));
   }

@@ -1,5 +1,6 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.config.FieldRef;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -90,6 +91,7 @@ final class Catalog {
   private final List<Object> identities = new ArrayList<>();
   private final List<Storage> storage = new ArrayList<>();
   private final Map<Integer, Storage.Children> children = new HashMap<>();
+  private final Map<FieldRef, Source.Problem> zoneless = new LinkedHashMap<>();
   private final Set<Long> partitions = new HashSet<>();
   private final List<TableMapping> mappings;
   private final String files;
@@ -150,7 +152,12 @@ final class Catalog {
 
   /** What stops no connector: a missing index, and columns of which only NULL fits its field. */
   List<Source.Problem> misfits() {
-    return misfits;
+    return Stream.concat(misfits.stream(), zoneless.values().stream()).toList();
+  }
+
+  /** The bounds of {@code serve} that name no zone, and whose columns have none either. */
+  Map<FieldRef, Source.Problem> zoneless() {
+    return zoneless;
   }
 
   /** The groups whose changes the log may leave out at present. */
@@ -401,6 +408,9 @@ final class Catalog {
     }
     for (FieldSpec field : mapping.group().fields()) {
       identities.add(List.of(field.id(), field.type(), field.dimensions()));
+      if (field.localTimes().shiftsTimes()) {
+        identities.add(List.of(field.id(), String.valueOf(field.localTimes().zone())));
+      }
     }
     if (!mapped.columns().contains(Column.UNREAD)) {
       checkTypes(mapped);
@@ -415,6 +425,9 @@ final class Catalog {
       Source.Problem.ofColumn(
               table.name() + "." + column.quoted(), shape.label(), shape::canFill, field)
           .ifPresent(misfits::add);
+      if (shape.lacksZone() && table.mapping().isBoundWithoutZone(field)) {
+        zoneless.put(new FieldRef(table.group().id(), field.id()), Source.Problem.ofZone(table.name() + "." + column.quoted(), field));
+      }
       if (table.group().many() && shape.array() && field.type() == FieldType.KEYWORD) {
         misfits.add(
             new Source.Problem(

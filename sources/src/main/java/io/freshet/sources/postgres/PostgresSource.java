@@ -1,5 +1,8 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.model.config.FieldRef;
+import java.util.Map;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -123,6 +126,24 @@ public final class PostgresSource implements Source {
       List<Table> tables = tables(connection, order.epoch());
       return new RangeCopy(Session.contextOf(context, tables), activity, tables, connection, stream)
           .run(order);
+    }
+  }
+
+  @Override
+  public void requireZonesFor(Collection<FieldRef> newBounds) {
+    if (mappings.stream().noneMatch(table -> newBounds.stream().anyMatch(bound -> bound.group() == table.group().id()))) {
+      return;
+    }
+    try (Connection connection = database.connect(new Secrets(), Connector.QUERY_PATIENCE)) {
+      Map<FieldRef, Problem> zoneless = catalog(connection).zoneless();
+      for (FieldRef bound : newBounds) {
+        Problem problem = zoneless.get(bound);
+        if (problem != null) {
+          throw new InvalidInputException("nothing was applied, because " + problem.what() + "; " + problem.fix());
+        }
+      }
+    } catch (SQLException _) {
+      // A server that is away must not stop a change. Its rows are withheld if they lack a zone.
     }
   }
 

@@ -94,17 +94,23 @@ record TableMapping(
         configuration);
   }
 
+  boolean isBoundWithoutZone(FieldSpec field) {
+    return configuration.schedule().boundsIn(group.id()).contains(field.id()) && field.localTimes().zone() == null;
+  }
+
   private static FieldSpec life(Setting column, GroupSpec group, Setting columns) {
     if (group.link() != null) {
       throw column.error("a parent has no life; only items have");
     }
     return group.fields().stream()
         .filter(field -> field.type() == FieldType.TIMESTAMP || field.type() == FieldType.LONG)
+        // A change of zone would give every item another life.
+        .filter(field -> !field.localTimes().shiftsTimes())
         .filter(
             field -> Settings.text(columns.get(field.name()), field.name()).equals(column.text()))
         .findFirst()
         .orElseThrow(() ->
             column.error(
-                "this column must also fill a timestamp or long field of group " + group.name()));
+                "this column must also fill a timestamp or long field of group " + group.name() + ", with no time_zone but UTC"));
   }
 }

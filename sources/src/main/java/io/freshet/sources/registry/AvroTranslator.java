@@ -37,9 +37,9 @@ final class AvroTranslator implements Translator {
           Map.entry("timestamp-millis", "Timestamp"),
           Map.entry("timestamp-micros", "MicroTimestamp"),
           Map.entry("timestamp-nanos", "NanoTimestamp"),
-          Map.entry("local-timestamp-millis", "Timestamp"),
-          Map.entry("local-timestamp-micros", "MicroTimestamp"),
-          Map.entry("local-timestamp-nanos", "NanoTimestamp"));
+          Map.entry("local-timestamp-millis", ConnectJson.LOCAL + "Timestamp"),
+          Map.entry("local-timestamp-micros", ConnectJson.LOCAL + "MicroTimestamp"),
+          Map.entry("local-timestamp-nanos", ConnectJson.LOCAL + "NanoTimestamp"));
 
   private static final String CONNECT_NAME = "connect.name";
 

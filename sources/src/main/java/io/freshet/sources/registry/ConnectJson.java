@@ -20,6 +20,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Writes documents of one schema as Kafka Connect does: {@code {"schema":…,"payload":…}}. */
 public final class ConnectJson {
+  /** Begins the name of a time that a clock in some unnamed zone showed. */
+  public static final String LOCAL = "local.";
+
   /** Marks a string whose schema would not say so if it were JSON, a set or an enum. */
   public static final String UNNAMED = "unnamed";
 

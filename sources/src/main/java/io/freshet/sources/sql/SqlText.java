@@ -81,6 +81,11 @@ public final class SqlText {
       return array ? kind().arrayCanFill(field) : kind().canFill(field);
     }
 
+    /** Whether its values are dates or times that name no zone. */
+    public boolean lacksZone() {
+      return type.equals("date") || type.equals("timestamp");
+    }
+
     /** The type as in SQL. */
     public String label() {
       return array ? type + "[]" : type;

@@ -1,5 +1,8 @@
 package io.freshet.sources.stream;
 
+import io.freshet.model.config.FieldRef;
+import java.util.Collection;
+import io.freshet.model.config.LocalTimes;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
@@ -67,6 +70,11 @@ public interface Source {
   default Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
     return CompletableFuture.completedFuture(false);
   }
+
+   * Refuses a change if it can tell that one of these bounds of {@code serve} would get times
+   * without a zone. It may contact the server.
+   */
+  default void requireZonesFor(Collection<FieldRef> newBounds) {}
 
   /** The context in which the ids of its events and its letters are written and read. */
   default Context viewOf(Context cluster, Activity activity) {
@@ -154,6 +162,11 @@ public interface Source {
 
   /** Something wrong on a server, and how to put it right. */
   record Problem(String what, String fix) {
+    /** That of a column without a zone which fills a bound of {@code serve} that has none. */
+    public static Problem ofZone(String column, FieldSpec field) {
+      return new Problem(column + " has times without a zone, which decide when items are served", LocalTimes.remedyFor(field.name()));
+    }
+
     @Override
     public String toString() {
       return what + "; " + fix;

@@ -1,5 +1,7 @@
 package io.freshet.server.routes.admin;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -165,7 +167,7 @@ public final class ConfigRoutes {
     return Sources.admit(present, given)
         .thenCompose(_ ->
             backend.environment().level().isSince07()
-                ? Sources.requireChecked(present, given)
+                ? Sources.requireChecked(present, given).thenCompose(_ -> Sources.requireZones(present, plan.next()))
                 : CompletableFuture.<Void>completedFuture(null))
         .thenApply(_ -> plan);
   }
@@ -437,6 +439,12 @@ public final class ConfigRoutes {
         group,
         configuration.groups().stream().flatMap(any -> Stream.ofNullable(any.link())).toList());
     writeNamed(out, "serve", group, configuration.schedule().bounds());
+    writeNamed(out, "serve_from", group, Stream.ofNullable(configuration.schedule().from()).toList());
+    Map<String, String> zones = new LinkedHashMap<>();
+    group.fields().stream().filter(field -> field.localTimes().zone() != null).forEach(field -> zones.put(field.name(), String.valueOf(field.localTimes().zone())));
+    if (!zones.isEmpty()) {
+      out.writePOJOProperty("time_zones", zones);
+    }
     if (!group.hideWhen().isEmpty()) {
       out.writeObjectPropertyStart("hide_when");
       for (FieldSpec field : group.fields()) {

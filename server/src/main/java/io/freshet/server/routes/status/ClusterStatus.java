@@ -1,5 +1,6 @@
 package io.freshet.server.routes.status;
 
+import io.freshet.model.config.ZonedBounds;
 import static io.freshet.model.SourceState.PROMISED;
 import static java.util.Objects.requireNonNull;
 
@@ -182,6 +183,7 @@ record ClusterStatus(
                 undated,
                 laggingProblems(staleness.shards()),
                 sourceProblems(Objects.requireNonNullElse(sources, List.of())),
+                (configuration != null && map.isSince07()) ? ZonedBounds.problemsOf(configuration) : List.<String>of(),
                 missingCopies)
             .flatMap(List::stream)
             .distinct()
