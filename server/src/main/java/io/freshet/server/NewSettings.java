@@ -20,7 +20,13 @@ final class NewSettings {
 
   private static final List<Entry> SINCE_07 =
       List.of(
-          new Entry("time_zone", text -> text.path("groups").valueStream().flatMap(group -> group.path("fields").valueStream()).anyMatch(field -> field.has("time_zone"))),
+          new Entry(
+              "time_zone",
+              text ->
+                  text.path("groups")
+                      .valueStream()
+                      .flatMap(group -> group.path("fields").valueStream())
+                      .anyMatch(field -> field.has("time_zone"))),
           new Entry(
               "paths.absent_is_null",
               text -> text.findValues("paths").stream().anyMatch(it -> it.has("absent_is_null"))),

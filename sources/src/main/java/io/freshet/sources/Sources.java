@@ -1,7 +1,5 @@
 package io.freshet.sources;
 
-import io.freshet.model.config.ZonedBounds;
-import io.freshet.model.config.FieldRef;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,8 +18,10 @@ import io.freshet.model.Proof;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Plan;
+import io.freshet.model.config.ZonedBounds;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -141,11 +141,16 @@ public final class Sources implements AutoCloseable {
         Thread::startVirtualThread);
   }
 
-  /** Fails if a change brings a bound of {@code serve} that lacks a zone. It may contact servers. */
-  public static CompletableFuture<Void> requireZones(@Nullable Configuration present, Configuration next) {
+  /**
+   * Fails if a change brings a bound of {@code serve} that lacks a zone. It may contact servers.
+   */
+  public static CompletableFuture<Void> requireZones(
+      @Nullable Configuration present, Configuration next) {
     Configuration noted = ZonedBounds.notedIn(next, present).indexes().getLast();
-    List<FieldRef> bounds = ZonedBounds.needingZones(noted).stream()
-        .filter(bound -> present == null || !ZonedBounds.needingZones(present).contains(bound)).toList();
+    List<FieldRef> bounds =
+        ZonedBounds.needingZones(noted).stream()
+            .filter(bound -> present == null || !ZonedBounds.needingZones(present).contains(bound))
+            .toList();
     return CompletableFuture.runAsync(
         () -> new Blocks(noted).sources.values().forEach(source -> source.requireZonesFor(bounds)),
         Thread::startVirtualThread);

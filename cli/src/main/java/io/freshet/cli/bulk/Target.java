@@ -1,16 +1,16 @@
 package io.freshet.cli.bulk;
 
-import java.time.ZoneId;
-import io.freshet.model.config.LocalTimes;
 import io.freshet.cli.files.Column;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Row;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Version;
 import io.freshet.model.config.FieldType;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.Json;
 import io.freshet.model.json.VersionJson;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

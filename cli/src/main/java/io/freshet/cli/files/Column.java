@@ -1,7 +1,7 @@
 package io.freshet.cli.files;
 
-import io.freshet.model.config.LocalTimes;
 import io.freshet.model.config.FieldType;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.model.json.Json;
 import io.freshet.sources.values.Takedowns;
 import java.util.List;
@@ -27,7 +27,8 @@ public record Column(
     boolean required,
     List<String> hiding,
     boolean canHide,
-    boolean holdsIds, LocalTimes localTimes) {
+    boolean holdsIds,
+    LocalTimes localTimes) {
   /** The name of the column of item ids. */
   public static final String ID = "id";
 
@@ -36,12 +37,26 @@ public record Column(
 
   public static Column id(FileOptions options) {
     return new Column(
-        ID, options.columns.getOrDefault(ID, ID), FieldType.TEXT, true, List.of(), false, true, LocalTimes.IN_UTC);
+        ID,
+        options.columns.getOrDefault(ID, ID),
+        FieldType.TEXT,
+        true,
+        List.of(),
+        false,
+        true,
+        LocalTimes.IN_UTC);
   }
 
   public static Column field(String name, FieldType type, FileOptions options) {
     return new Column(
-        name, options.columns.getOrDefault(name, name), type, false, List.of(), false, false, LocalTimes.IN_UTC);
+        name,
+        options.columns.getOrDefault(name, name),
+        type,
+        false,
+        List.of(),
+        false,
+        false,
+        LocalTimes.IN_UTC);
   }
 
   public static Column version(String header) {
@@ -52,7 +67,8 @@ public record Column(
   public Column hidingAt(List<String> keywords) {
     boolean hasCodes =
         type == FieldType.KEYWORD && keywords.stream().anyMatch(DIGITS.asMatchPredicate());
-    return new Column(name, header, type, required, keywords, true, holdsIds || hasCodes, localTimes);
+    return new Column(
+        name, header, type, required, keywords, true, holdsIds || hasCodes, localTimes);
   }
 
   /** The column of a field that names the parent of a linked group. */

@@ -99,7 +99,8 @@ public final class FileOptions {
       names = "--time-zone",
       order = 55,
       paramLabel = "ZONE",
-      description = "Of times that name none, such as Europe/Paris (default: the field's time_zone, else UTC).")
+      description =
+          "Of times that name none, such as Europe/Paris (default: the field's time_zone, else UTC).")
   @Nullable ZoneId timeZone;
 
   /** Of the fields that have none of their own. */

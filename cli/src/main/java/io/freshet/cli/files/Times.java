@@ -1,12 +1,12 @@
 package io.freshet.cli.files;
 
-import io.freshet.model.json.ValueReader;
-import io.freshet.model.config.LocalTimes;
 import com.google.common.base.Strings;
 import io.freshet.cli.files.FileOptions.DateDigits;
 import io.freshet.cli.files.FileOptions.DateOrder;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.model.config.Names;
+import io.freshet.model.json.ValueReader;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -108,9 +108,14 @@ final class Times {
     LocalTimes ofField = ofFields.getOrDefault(column, LocalTimes.IN_UTC);
     if (toldZone == null && ofField.needsZone()) {
       throw new AmbiguityException(
-          "the time " + time + " names no zone, and decides when its item is served; name the zone, as in --time-zone Europe/Paris or --time-zone UTC");
+          "the time "
+              + time
+              + " names no zone, and decides when its item is served; name the zone, as in --time-zone Europe/Paris or --time-zone UTC");
     }
-    return ValueReader.momentOf(time, toldZone == null ? ofField : new LocalTimes(toldZone, ofField.startsServing(), false), column);
+    return ValueReader.momentOf(
+        time,
+        toldZone == null ? ofField : new LocalTimes(toldZone, ofField.startsServing(), false),
+        column);
   }
 
   Instant read(String text, String column) {

@@ -106,8 +106,10 @@ class TypedRowsTest {
   @Test
   void soIsParquetsLocalTimeButNotItsMoment() throws Exception {
     options.timeZone = ZoneId.of("Asia/Tokyo");
-    assertThat(read(resource("zones.parquet"), "local:timestamp", "moment:timestamp", "day:timestamp"))
-        .containsExactly("[\"a\", \"2026-07-01T00:30:00Z\", \"2026-07-01T09:30:00Z\", \"2026-06-30T15:00:00Z\"]");
+    assertThat(
+            read(resource("zones.parquet"), "local:timestamp", "moment:timestamp", "day:timestamp"))
+        .containsExactly(
+            "[\"a\", \"2026-07-01T00:30:00Z\", \"2026-07-01T09:30:00Z\", \"2026-06-30T15:00:00Z\"]");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.freshet.control.group;
 
-import io.freshet.runtime.level.Release;
-import io.freshet.model.config.ZonedBounds;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.freshet.control.layout.Layout;
@@ -15,6 +13,8 @@ import io.freshet.control.wire.Member;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.ZonedBounds;
+import io.freshet.runtime.level.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,6 +1,5 @@
 package io.freshet.control.node;
 
-import io.freshet.model.config.ZonedBounds;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -27,6 +26,7 @@ import io.freshet.model.config.LateRules;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Plan;
 import io.freshet.model.config.TableHistory;
+import io.freshet.model.config.ZonedBounds;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
@@ -139,7 +139,12 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Void> install(Configuration next) {
-    return editEverywhere(layout -> configured(layout, layout.level() >= Release.LEVEL_07 ? ZonedBounds.notedIn(next, local.configuration()) : next));
+    return editEverywhere(layout ->
+        configured(
+            layout,
+            layout.level() >= Release.LEVEL_07
+                ? ZonedBounds.notedIn(next, local.configuration())
+                : next));
   }
 
   @Override

@@ -1,12 +1,12 @@
 package io.freshet.model.config;
 
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.freshet.model.VersionUnit;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -174,7 +174,15 @@ final class ConfigurationReader {
     boolean longForm = spec.json().isObject();
     if (longForm) {
       spec.allowOnly(
-          "type", "index", "weight", "phrases", "analyzer", "dimensions", "precision", "returned", "time_zone");
+          "type",
+          "index",
+          "weight",
+          "phrases",
+          "analyzer",
+          "dimensions",
+          "precision",
+          "returned",
+          "time_zone");
     }
     String label = (longForm ? spec.get("type") : spec).oneOf("type", TYPES);
     FieldType type = FieldType.valueOf(label.toUpperCase(Locale.ROOT));
@@ -196,14 +204,17 @@ final class ConfigurationReader {
         language(optionOf(FieldType.TEXT, type, spec.get("analyzer"))),
         spec.get("returned").flagOr(true),
         precision(optionOf(FieldType.VECTOR, type, spec.get("precision"))),
-        new LocalTimes(zone(optionOf(FieldType.TIMESTAMP, type, spec.get("time_zone"))), false, false));
+        new LocalTimes(
+            zone(optionOf(FieldType.TIMESTAMP, type, spec.get("time_zone"))), false, false));
   }
 
   private static @Nullable ZoneId zone(Setting zone) {
     try {
       return zone.isGiven() ? ZoneId.of(zone.text()) : null;
     } catch (DateTimeException e) {
-      throw zone.error(Names.quote(zone.text()) + " is no time zone; name one such as UTC or America/Los_Angeles");
+      throw zone.error(
+          Names.quote(zone.text())
+              + " is no time zone; name one such as UTC or America/Los_Angeles");
     }
   }
 

@@ -143,8 +143,11 @@ final class Differences {
       rebuildIf(was.dimensions() != now.dimensions(), "change dimensions" + of);
       // A resend would no longer equal what is stored.
       refuseIf(was.precision() != now.precision(), "change the precision" + of);
-      if (!Objects.equals(was.localTimes().zone(), now.localTimes().zone()) && was.type() == now.type()) {
-        refuseIf(!mayChangeZone(present, before, was, now), "move the stored times" + of + " to another zone");
+      if (!Objects.equals(was.localTimes().zone(), now.localTimes().zone())
+          && was.type() == now.type()) {
+        refuseIf(
+            !mayChangeZone(present, before, was, now),
+            "move the stored times" + of + " to another zone");
         inPlace("change time_zone" + of);
       }
       if (was.returned() != now.returned()) {
@@ -157,9 +160,11 @@ final class Differences {
   }
 
   /** No stored value may rest on the old zone. PostgreSQL's connector reads its table again. */
-  private static boolean mayChangeZone(Configuration present, GroupSpec group, FieldSpec was, FieldSpec now) {
+  private static boolean mayChangeZone(
+      Configuration present, GroupSpec group, FieldSpec was, FieldSpec now) {
     return was.localTimes().readsLike(now.localTimes())
-        || (!present.isRetyped(group) && (was.localTimes().needsZone() || "postgres".equals(present.connectorOf(group))));
+        || (!present.isRetyped(group)
+            && (was.localTimes().needsZone() || "postgres".equals(present.connectorOf(group))));
   }
 
   /**

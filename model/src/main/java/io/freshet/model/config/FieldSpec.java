@@ -24,7 +24,7 @@ public record FieldSpec(
     @Nullable Language language,
     boolean returned,
     Precision precision,
- LocalTimes localTimes) {
+    LocalTimes localTimes) {
   public static final int MAX_DIMENSIONS = 4096;
 
   /** A field with the standard analyzer. */
@@ -36,12 +36,33 @@ public record FieldSpec(
       float weight,
       boolean phrases,
       int dimensions) {
-    this(id, name, type, indexed, weight, phrases, dimensions, null, true, Precision.FLOAT, LocalTimes.IN_UTC);
+    this(
+        id,
+        name,
+        type,
+        indexed,
+        weight,
+        phrases,
+        dimensions,
+        null,
+        true,
+        Precision.FLOAT,
+        LocalTimes.IN_UTC);
   }
 
   FieldSpec onlyStored() {
     return new FieldSpec(
-        id, name, type, false, weight, phrases, dimensions, language, returned, precision, localTimes);
+        id,
+        name,
+        type,
+        false,
+        weight,
+        phrases,
+        dimensions,
+        language,
+        returned,
+        precision,
+        localTimes);
   }
 
   public FieldSpec as(int otherId, String otherName) {
@@ -55,16 +76,28 @@ public record FieldSpec(
         dimensions,
         language,
         returned,
-        precision, localTimes);
+        precision,
+        localTimes);
   }
 
   FieldSpec with(LocalTimes other) {
-    return new FieldSpec(id, name, type, indexed, weight, phrases, dimensions, language, returned, precision, other);
+    return new FieldSpec(
+        id, name, type, indexed, weight, phrases, dimensions, language, returned, precision, other);
   }
 
   /** For reading a value that is not stored, such as a search's vector. */
   public FieldSpec unrounded() {
     return new FieldSpec(
-        id, name, type, indexed, weight, phrases, dimensions, language, returned, Precision.FLOAT, new LocalTimes(localTimes.zone(), localTimes.startsServing(), false));
+        id,
+        name,
+        type,
+        indexed,
+        weight,
+        phrases,
+        dimensions,
+        language,
+        returned,
+        Precision.FLOAT,
+        new LocalTimes(localTimes.zone(), localTimes.startsServing(), false));
   }
 }

@@ -1,6 +1,5 @@
 package io.freshet.model.config;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.InvalidInputException;
@@ -10,6 +9,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.zone.ZoneOffsetTransition;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

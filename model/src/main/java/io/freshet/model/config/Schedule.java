@@ -1,11 +1,11 @@
 package io.freshet.model.config;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Fields;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

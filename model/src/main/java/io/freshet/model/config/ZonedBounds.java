@@ -1,12 +1,12 @@
 package io.freshet.model.config;
 
-import io.freshet.model.ByteWriter;
 import io.freshet.model.ByteReader;
-import java.util.stream.Stream;
+import io.freshet.model.ByteWriter;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ public final class ZonedBounds {
   }
 
   private static boolean isBoundIn(Configuration present, FieldRef field) {
-    return Stream.concat(present.indexes().stream(), present.withRollback()).anyMatch(each -> each.schedule().bounds().contains(field));
+    return Stream.concat(present.indexes().stream(), present.withRollback())
+        .anyMatch(each -> each.schedule().bounds().contains(field));
   }
 
   /** They follow the rest of a stored configuration, and only if there are any. */
@@ -56,32 +57,59 @@ public final class ZonedBounds {
     if (noted.isEmpty()) {
       return rules;
     }
-    Schedule schedule = new Schedule(rules.schedule().from(), rules.schedule().until(), Set.copyOf(noted));
+    Schedule schedule =
+        new Schedule(rules.schedule().from(), rules.schedule().until(), Set.copyOf(noted));
     Transition was = rules.transition();
     Configuration second = was.second();
     return new Configuration(
-        rules.version(), rules.owner(), appliedTo(rules.groups(), schedule), rules.sources(), rules.synonyms(), schedule,
-        rules.yaml(), rules.servedYaml(), rules.fieldIdsUsed(), rules.indexing(),
-        second == null ? was : new Transition(with(second, noted), was.previous(), was.abandoned(), was.unconfirmed()),
-        rules.epoch(), rules.restoring());
+        rules.version(),
+        rules.owner(),
+        appliedTo(rules.groups(), schedule),
+        rules.sources(),
+        rules.synonyms(),
+        schedule,
+        rules.yaml(),
+        rules.servedYaml(),
+        rules.fieldIdsUsed(),
+        rules.indexing(),
+        second == null
+            ? was
+            : new Transition(
+                with(second, noted), was.previous(), was.abandoned(), was.unconfirmed()),
+        rules.epoch(),
+        rules.restoring());
   }
 
   /** The groups, with each bound told of its part. */
   static List<GroupSpec> appliedTo(List<GroupSpec> groups, Schedule schedule) {
     return groups.stream()
-        .map(group -> !schedule.reads(group.id()) ? group : group.withFields(group.fields().stream().map(field -> {
-              FieldRef place = new FieldRef(group.id(), field.id());
-              LocalTimes times = field.localTimes();
-              return !schedule.bounds().contains(place) ? field : field.with(
-                  new LocalTimes(times.zone(), place.equals(schedule.from()), times.zone() == null && schedule.zoned().contains(place)));
-            }).toList()))
+        .map(group ->
+            !schedule.reads(group.id())
+                ? group
+                : group.withFields(
+                    group.fields().stream()
+                        .map(field -> {
+                          FieldRef place = new FieldRef(group.id(), field.id());
+                          LocalTimes times = field.localTimes();
+                          return !schedule.bounds().contains(place)
+                              ? field
+                              : field.with(
+                                  new LocalTimes(
+                                      times.zone(),
+                                      place.equals(schedule.from()),
+                                      times.zone() == null && schedule.zoned().contains(place)));
+                        })
+                        .toList()))
         .toList();
   }
 
   /** The bounds that refuse a time without a zone. */
   public static List<FieldRef> needingZones(Configuration configuration) {
     return configuration.groups().stream()
-        .flatMap(group -> group.fields().stream().filter(field -> field.localTimes().needsZone()).map(field -> new FieldRef(group.id(), field.id())))
+        .flatMap(group ->
+            group.fields().stream()
+                .filter(field -> field.localTimes().needsZone())
+                .map(field -> new FieldRef(group.id(), field.id())))
         .toList();
   }
 
@@ -89,11 +117,14 @@ public final class ZonedBounds {
   public static List<String> problemsOf(Configuration configuration) {
     return configuration.groups().stream()
         .filter(group -> configuration.connectorOf(group) != null)
-        .flatMap(group -> group.fields().stream()
-            .filter(field -> configuration.schedule().boundsIn(group.id()).contains(field.id()))
-            .filter(field -> field.localTimes().zone() == null && !field.localTimes().needsZone())
-            .map(field -> "%s.%s decides when items are served, and a time in it without a zone is taken for UTC: %s"
-                .formatted(group.name(), field.name(), LocalTimes.remedyFor(field.name()))))
+        .flatMap(group ->
+            group.fields().stream()
+                .filter(field -> configuration.schedule().boundsIn(group.id()).contains(field.id()))
+                .filter(
+                    field -> field.localTimes().zone() == null && !field.localTimes().needsZone())
+                .map(field ->
+                    "%s.%s decides when items are served, and a time in it without a zone is taken for UTC: %s"
+                        .formatted(group.name(), field.name(), LocalTimes.remedyFor(field.name()))))
         .toList();
   }
 }

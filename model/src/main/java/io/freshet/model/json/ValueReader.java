@@ -1,12 +1,12 @@
 package io.freshet.model.json;
 
-import com.google.common.collect.Comparators;
-import io.freshet.model.config.LocalTimes;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Floats;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.model.config.Names;
 import java.io.StringWriter;
 import java.time.DateTimeException;
@@ -85,7 +85,9 @@ public final class ValueReader {
   /** Gives a time without an offset its moment. The ends of the calendar stand for "never". */
   public static Instant momentOf(LocalDateTime time, LocalTimes zone, String field) {
     Instant moment = zone.momentOf(time, field);
-    return (time.getYear() < 0 || time.getYear() > 9999) ? moment : Comparators.min(Comparators.max(moment, FIRST_TIME), LAST_TIME);
+    return (time.getYear() < 0 || time.getYear() > 9999)
+        ? moment
+        : Comparators.min(Comparators.max(moment, FIRST_TIME), LAST_TIME);
   }
 
   private static Instant timestamp(String text, LocalTimes zone, String field) {
@@ -95,12 +97,23 @@ public final class ValueReader {
     }
     try {
       int nanos = time.start(7) < 0 ? 0 : Integer.parseInt(Strings.padEnd(time.group(7), 9, '0'));
-      LocalDateTime local = LocalDateTime.of(part(time, 1), part(time, 2), part(time, 3), part(time, 4), part(time, 5), part(time, 6), nanos);
+      LocalDateTime local =
+          LocalDateTime.of(
+              part(time, 1),
+              part(time, 2),
+              part(time, 3),
+              part(time, 4),
+              part(time, 5),
+              part(time, 6),
+              nanos);
       if (time.start(8) >= 0) {
         return inRange(local.toInstant(ZoneOffset.of(time.group(8))));
       }
       char last = text.charAt(text.length() - 1);
-      return inRange((last == 'Z' || last == 'z') ? local.toInstant(ZoneOffset.UTC) : momentOf(local, zone, field));
+      return inRange(
+          (last == 'Z' || last == 'z')
+              ? local.toInstant(ZoneOffset.UTC)
+              : momentOf(local, zone, field));
     } catch (DateTimeException e) {
       throw notATime(text);
     }

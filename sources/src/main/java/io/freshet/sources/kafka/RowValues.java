@@ -89,7 +89,8 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
               value,
               field,
               isRow || mayCountDays(value, field) ? schemaAt(schema, place) : null,
-              "", fromDebezium);
+              "",
+              fromDebezium);
         };
     if (fromDebezium || !schema.has(ConnectJson.WRAPPED)) {
       return mapping.fieldsOf(document, decoder);
@@ -148,7 +149,11 @@ record RowValues(Configuration configuration, JsonMapping mapping) {
    * @param connector Debezium's name for the kind of database; empty if that is not known
    */
   private @Nullable Object read(
-      JsonNode value, FieldSpec field, @Nullable JsonNode column, String connector, boolean fromDebezium) {
+      JsonNode value,
+      FieldSpec field,
+      @Nullable JsonNode column,
+      String connector,
+      boolean fromDebezium) {
     Takedowns takedowns = Takedowns.of(mapping.group(), field);
     ColumnValue read =
         value.isString() && !takedowns.listed().isEmpty() && !namesJson(column, connector)

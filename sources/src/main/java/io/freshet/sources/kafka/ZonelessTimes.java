@@ -26,9 +26,11 @@ final class ZonelessTimes {
    *
    * @param column its schema, which may be missing
    */
-  static ColumnValue asStored(ColumnValue value, JsonNode column, boolean fromDebezium, FieldSpec field) {
+  static ColumnValue asStored(
+      ColumnValue value, JsonNode column, boolean fromDebezium, FieldSpec field) {
     LocalTimes times = field.localTimes();
-    if (!(times.shiftsTimes() || times.needsZone()) || !(value instanceof Scalar(ColumnType type, String time))) {
+    if (!(times.shiftsTimes() || times.needsZone())
+        || !(value instanceof Scalar(ColumnType type, String time))) {
       return value;
     }
     if (fromDebezium && !column.isObject() && (type == ColumnType.INTEGER || time.endsWith("Z"))) {

@@ -1,11 +1,11 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.config.FieldRef;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
@@ -426,7 +426,9 @@ final class Catalog {
               table.name() + "." + column.quoted(), shape.label(), shape::canFill, field)
           .ifPresent(misfits::add);
       if (shape.lacksZone() && table.mapping().isBoundWithoutZone(field)) {
-        zoneless.put(new FieldRef(table.group().id(), field.id()), Source.Problem.ofZone(table.name() + "." + column.quoted(), field));
+        zoneless.put(
+            new FieldRef(table.group().id(), field.id()),
+            Source.Problem.ofZone(table.name() + "." + column.quoted(), field));
       }
       if (table.group().many() && shape.array() && field.type() == FieldType.KEYWORD) {
         misfits.add(

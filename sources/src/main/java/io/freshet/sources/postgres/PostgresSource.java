@@ -1,8 +1,5 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.model.config.FieldRef;
-import java.util.Map;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +8,7 @@ import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
@@ -29,8 +27,10 @@ import io.freshet.sources.support.Stored;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -131,7 +131,9 @@ public final class PostgresSource implements Source {
 
   @Override
   public void requireZonesFor(Collection<FieldRef> newBounds) {
-    if (mappings.stream().noneMatch(table -> newBounds.stream().anyMatch(bound -> bound.group() == table.group().id()))) {
+    if (mappings.stream()
+        .noneMatch(
+            table -> newBounds.stream().anyMatch(bound -> bound.group() == table.group().id()))) {
       return;
     }
     try (Connection connection = database.connect(new Secrets(), Connector.QUERY_PATIENCE)) {
@@ -139,7 +141,8 @@ public final class PostgresSource implements Source {
       for (FieldRef bound : newBounds) {
         Problem problem = zoneless.get(bound);
         if (problem != null) {
-          throw new InvalidInputException("nothing was applied, because " + problem.what() + "; " + problem.fix());
+          throw new InvalidInputException(
+              "nothing was applied, because " + problem.what() + "; " + problem.fix());
         }
       }
     } catch (SQLException _) {

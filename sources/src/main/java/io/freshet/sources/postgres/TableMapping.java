@@ -95,7 +95,8 @@ record TableMapping(
   }
 
   boolean isBoundWithoutZone(FieldSpec field) {
-    return configuration.schedule().boundsIn(group.id()).contains(field.id()) && field.localTimes().zone() == null;
+    return configuration.schedule().boundsIn(group.id()).contains(field.id())
+        && field.localTimes().zone() == null;
   }
 
   private static FieldSpec life(Setting column, GroupSpec group, Setting columns) {
@@ -111,6 +112,8 @@ record TableMapping(
         .findFirst()
         .orElseThrow(() ->
             column.error(
-                "this column must also fill a timestamp or long field of group " + group.name() + ", with no time_zone but UTC"));
+                "this column must also fill a timestamp or long field of group "
+                    + group.name()
+                    + ", with no time_zone but UTC"));
   }
 }

@@ -1,20 +1,20 @@
 package io.freshet.sources.stream;
 
-import io.freshet.model.config.FieldRef;
-import java.util.Collection;
-import io.freshet.model.config.LocalTimes;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.LocalTimes;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -164,7 +164,9 @@ public interface Source {
   record Problem(String what, String fix) {
     /** That of a column without a zone which fills a bound of {@code serve} that has none. */
     public static Problem ofZone(String column, FieldSpec field) {
-      return new Problem(column + " has times without a zone, which decide when items are served", LocalTimes.remedyFor(field.name()));
+      return new Problem(
+          column + " has times without a zone, which decide when items are served",
+          LocalTimes.remedyFor(field.name()));
     }
 
     @Override

@@ -24,13 +24,25 @@ class ZonelessTimesTest {
 
   private static Object read(String field, String name, String value, boolean fromDebezium) {
     Configuration configuration =
-        ZonedBounds.notedIn(Configuration.parse("{owner: c, groups: {c: {fields: {at: %s}}}, serve: {from: c.at}}".formatted(field)), null);
+        ZonedBounds.notedIn(
+            Configuration.parse(
+                "{owner: c, groups: {c: {fields: {at: %s}}}, serve: {from: c.at}}"
+                    .formatted(field)),
+            null);
     GroupSpec group = configuration.group("c");
     Setting paths = Setting.root("{fields: .}");
-    RowValues values = new RowValues(configuration, JsonMapping.read(paths, group, Statements.read(paths, configuration, group, () -> true)));
-    JsonNode schema = name == null ? Json.MAPPER.missingNode() : json("{'fields':[{'field':'at','name':'%s'}]}".formatted(name));
+    RowValues values =
+        new RowValues(
+            configuration,
+            JsonMapping.read(
+                paths, group, Statements.read(paths, configuration, group, () -> true)));
+    JsonNode schema =
+        name == null
+            ? Json.MAPPER.missingNode()
+            : json("{'fields':[{'field':'at','name':'%s'}]}".formatted(name));
     JsonNode row = json("{'at':" + value + "}");
-    Fields fields = fromDebezium ? values.ofEnvelope(row, schema) : values.ofPlain(row, schema, false);
+    Fields fields =
+        fromDebezium ? values.ofEnvelope(row, schema) : values.ofPlain(row, schema, false);
     return fields.get(0);
   }
 
@@ -47,9 +59,11 @@ class ZonelessTimesTest {
           local.Timestamp,                         1782898200000,          false, 2026-07-01T00:30:00Z
           ,                                        '2026-07-01 09:30',     false, 2026-07-01T00:30:00Z
           """)
-  void timeWithoutAZoneIsInTheFieldsOrIsRefused(String name, String value, boolean fromDebezium, Instant moment) {
+  void timeWithoutAZoneIsInTheFieldsOrIsRefused(
+      String name, String value, boolean fromDebezium, Instant moment) {
     assertThat(read(IN_TOKYO, name, value, fromDebezium)).isEqualTo(moment);
-    assertThatThrownBy(() -> read("timestamp", name, value, fromDebezium)).hasMessageContaining("time_zone");
+    assertThatThrownBy(() -> read("timestamp", name, value, fromDebezium))
+        .hasMessageContaining("time_zone");
   }
 
   @ParameterizedTest
@@ -72,8 +86,10 @@ class ZonelessTimesTest {
   @ValueSource(strings = {"1782898200000", "'2026-07-01T09:30:00Z'"})
   void debeziumsTimeWithoutASchemaIsTakenOnlyAsUtc(String value) {
     assertThatThrownBy(() -> read(IN_TOKYO, null, value, true)).hasMessageContaining("schemas");
-    assertThatThrownBy(() -> read("timestamp", null, value, true)).hasMessageContaining("time_zone: UTC");
-    assertThat(read("{type: timestamp, time_zone: UTC}", null, value, true)).isEqualTo(Instant.parse("2026-07-01T09:30:00Z"));
+    assertThatThrownBy(() -> read("timestamp", null, value, true))
+        .hasMessageContaining("time_zone: UTC");
+    assertThat(read("{type: timestamp, time_zone: UTC}", null, value, true))
+        .isEqualTo(Instant.parse("2026-07-01T09:30:00Z"));
   }
 
   private static JsonNode json(String text) {

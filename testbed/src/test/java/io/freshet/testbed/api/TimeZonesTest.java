@@ -32,7 +32,11 @@ class TimeZonesTest {
   @TempDir Path dir;
 
   private LocalCluster start(String yaml) throws IOException {
-    return LocalCluster.builder(dir.resolve("cluster")).nodes(1).yaml(yaml).jvmOptions("-Xmx512m").start();
+    return LocalCluster.builder(dir.resolve("cluster"))
+        .nodes(1)
+        .yaml(yaml)
+        .jvmOptions("-Xmx512m")
+        .start();
   }
 
   private Caller.Run apply(Caller node, String yaml) throws IOException {
@@ -42,17 +46,23 @@ class TimeZonesTest {
   @Test
   void writesAndImportsNeedTheZoneAndThenKeepTheEmbargo() throws IOException {
     String embargoed = put("a", "catalog", 1, "{'publish_at':'" + now.plusHours(3) + "'}");
-    Path file = Files.writeString(dir.resolve("a.csv"), "id,title,publish_at\nsoon,x,%s\nout,x,%s\n".formatted(now.plusHours(3), now.minusHours(3)));
+    Path file =
+        Files.writeString(
+            dir.resolve("a.csv"),
+            "id,title,publish_at\nsoon,x,%s\nout,x,%s\n"
+                .formatted(now.plusHours(3), now.minusHours(3)));
     try (LocalCluster cluster = start(YAML)) {
       Caller node = new Caller(cluster.url(0));
       Caller.Answer refusal = node.write(embargoed);
       assertThat(refusal.outcomes()).containsExactly("invalid");
       assertThat(refusal.body()).contains("time_zone");
-      assertThat(node.command("import", file, "--group=catalog", "--version=1").err()).contains("--time-zone");
+      assertThat(node.command("import", file, "--group=catalog", "--version=1").err())
+          .contains("--time-zone");
 
       assertThat(apply(node, YAML.replace("timestamp", ZONED)).exitCode()).isZero();
       assertThat(node.write(embargoed).outcomes()).containsExactly("applied");
-      assertThat(node.command("import", file, "--group=catalog", "--version=1").exitCode()).isZero();
+      assertThat(node.command("import", file, "--group=catalog", "--version=1").exitCode())
+          .isZero();
       assertThat(node.get("/v1/items/out").status()).isEqualTo(200);
       assertThat(node.get("/v1/items/soon").status()).isEqualTo(404);
       assertThat(node.get("/v1/items/a").status()).isEqualTo(404);
@@ -67,12 +77,17 @@ class TimeZonesTest {
           """
           create table videos (id text primary key, title text, publish_at timestamp);
           insert into videos values ('soon', 'x', '%s'), ('out', 'x', '%s')
-          """.formatted(now.plusHours(3), now.minusHours(3)));
-      String yaml = YAML + "sources: {db: {type: postgres, url: '%s', tables: [{table: videos, group: catalog}]}}\n".formatted(server.url("postgres"));
+          """
+              .formatted(now.plusHours(3), now.minusHours(3)));
+      String yaml =
+          YAML
+              + "sources: {db: {type: postgres, url: '%s', tables: [{table: videos, group: catalog}]}}\n"
+                  .formatted(server.url("postgres"));
       try (LocalCluster cluster = start(yaml.replace("serve: {from: catalog.publish_at}\n", ""))) {
         Caller node = new Caller(cluster.url(0));
         awaitStatus(node, "soon", 200);
-        assertThat(apply(node, yaml).err()).contains("nothing was applied", "publish_at", "time_zone");
+        assertThat(apply(node, yaml).err())
+            .contains("nothing was applied", "publish_at", "time_zone");
 
         assertThat(apply(node, yaml.replace("timestamp", ZONED)).exitCode()).isZero();
         awaitStatus(node, "soon", 404);
@@ -82,6 +97,8 @@ class TimeZonesTest {
   }
 
   private static void awaitStatus(Caller node, String id, int status) {
-    await().atMost(Duration.ofMinutes(2)).until(() -> node.get("/v1/items/" + id).status() == status);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> node.get("/v1/items/" + id).status() == status);
   }
 }

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -231,9 +232,11 @@ class ColumnTypesTest {
     FileOptions options = new FileOptions();
     new CommandLine(options)
         .parseArgs(
-            columns.stream()
-                .filter(column -> column.type().equals("text"))
-                .map(column -> "--list-separator=" + column.name() + "=")
+            Stream.concat(
+                    Stream.of("--null="),
+                    columns.stream()
+                        .filter(column -> column.type().equals("text"))
+                        .map(column -> "--list-separator=" + column.name() + "="))
                 .toArray(String[]::new));
     var wanted = new ArrayList<>(List.of(io.freshet.cli.files.Column.id(options)));
     group

@@ -1,7 +1,5 @@
 package io.freshet.server.routes.admin;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -31,8 +29,10 @@ import io.freshet.sources.Sources;
 import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.staging.Staging;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -167,7 +167,8 @@ public final class ConfigRoutes {
     return Sources.admit(present, given)
         .thenCompose(_ ->
             backend.environment().level().isSince07()
-                ? Sources.requireChecked(present, given).thenCompose(_ -> Sources.requireZones(present, plan.next()))
+                ? Sources.requireChecked(present, given)
+                    .thenCompose(_ -> Sources.requireZones(present, plan.next()))
                 : CompletableFuture.<Void>completedFuture(null))
         .thenApply(_ -> plan);
   }
@@ -439,9 +440,12 @@ public final class ConfigRoutes {
         group,
         configuration.groups().stream().flatMap(any -> Stream.ofNullable(any.link())).toList());
     writeNamed(out, "serve", group, configuration.schedule().bounds());
-    writeNamed(out, "serve_from", group, Stream.ofNullable(configuration.schedule().from()).toList());
+    writeNamed(
+        out, "serve_from", group, Stream.ofNullable(configuration.schedule().from()).toList());
     Map<String, String> zones = new LinkedHashMap<>();
-    group.fields().stream().filter(field -> field.localTimes().zone() != null).forEach(field -> zones.put(field.name(), String.valueOf(field.localTimes().zone())));
+    group.fields().stream()
+        .filter(field -> field.localTimes().zone() != null)
+        .forEach(field -> zones.put(field.name(), String.valueOf(field.localTimes().zone())));
     if (!zones.isEmpty()) {
       out.writePOJOProperty("time_zones", zones);
     }

@@ -1,6 +1,5 @@
 package io.freshet.server.routes.status;
 
-import io.freshet.model.config.ZonedBounds;
 import static io.freshet.model.SourceState.PROMISED;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +11,7 @@ import io.freshet.control.Upgrade;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.ZonedBounds;
 import io.freshet.runtime.NodeId;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.routes.Staleness;
@@ -183,7 +183,9 @@ record ClusterStatus(
                 undated,
                 laggingProblems(staleness.shards()),
                 sourceProblems(Objects.requireNonNullElse(sources, List.of())),
-                (configuration != null && map.isSince07()) ? ZonedBounds.problemsOf(configuration) : List.<String>of(),
+                (configuration != null && map.isSince07())
+                    ? ZonedBounds.problemsOf(configuration)
+                    : List.<String>of(),
                 missingCopies)
             .flatMap(List::stream)
             .distinct()
