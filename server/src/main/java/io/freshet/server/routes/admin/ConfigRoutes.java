@@ -440,8 +440,8 @@ public final class ConfigRoutes {
         group,
         configuration.groups().stream().flatMap(any -> Stream.ofNullable(any.link())).toList());
     writeNamed(out, "serve", group, configuration.schedule().bounds());
-    writeNamed(
-        out, "serve_from", group, Stream.ofNullable(configuration.schedule().from()).toList());
+    FieldRef from = configuration.schedule().from();
+    writeNamed(out, "serve_from", group, from == null ? List.of() : List.of(from));
     Map<String, String> zones = new LinkedHashMap<>();
     group.fields().stream()
         .filter(field -> field.localTimes().zone() != null)
