@@ -71,6 +71,7 @@ public interface Source {
     return CompletableFuture.completedFuture(false);
   }
 
+  /**
    * Refuses a change if it can tell that one of these bounds of {@code serve} would get times
    * without a zone. It may contact the server.
    */
