@@ -35,7 +35,7 @@ public record CaptureCheck(
         List<TableName> named = writer.tablesNamedFor(topic);
         named.forEach(table -> found.addAll(settings.of(table, columns)));
         if (named.isEmpty()) {
-          found.addAll(settings.ofAnyTable());
+          found.addAll(settings.ofUnknownTable(topic));
         }
         if (writer.sendsNothingTo(topic)) {
           found.add(noLongerSent(writer, topic));

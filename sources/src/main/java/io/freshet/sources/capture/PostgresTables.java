@@ -20,7 +20,7 @@ record PostgresTables(Connection connection, UsedColumns columns) {
       Set.of(
           """
           bool int2 int4 int8 oid float4 float8 numeric money bit text varchar bpchar citext xml
-          uuid inet cidr macaddr int4range int8range numrange daterange tsrange tstzrange ltree bytea
+          uuid inet cidr macaddr int4range int8range numrange daterange ltree bytea
           date time timestamp timestamptz interval json jsonb hstore vector halfvec\
           """
               .split("\\s+"));

@@ -1,5 +1,6 @@
 package io.freshet.sources.capture;
 
+import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import io.freshet.model.config.Names;
 import io.freshet.sources.sql.TableName;
@@ -38,16 +39,7 @@ record TableSettings(ConnectorSettings connector) {
           "drops events");
 
   List<Objection> of(TableName table, UsedColumns columns) {
-    List<Objection> objections = new ArrayList<>();
-    if (connector.list(SELECTS).contains(table.toString())) {
-      objections.add(
-          Objection.loss(
-              connector.subject()
-                  + " has its own query for "
-                  + table
-                  + ", so a snapshot may lack rows",
-              "take the table out of " + SELECTS));
-    }
+    List<Objection> objections = new ArrayList<>(ofQueries(table.toString()::equals));
     objections.addAll(ofTransforms(connector.routeOf(table).transforms()));
     for (String entry : Splitter.on(';').trimResults().split(connector.get(KEYS, ""))) {
       String tables = entry.substring(0, Math.max(0, entry.lastIndexOf(':')));
@@ -62,12 +54,25 @@ record TableSettings(ConnectorSettings connector) {
     return objections;
   }
 
-  /** What holds for a table whose name is not known: the transforms that every table passes. */
-  List<Objection> ofAnyTable() {
-    return ofTransforms(
-        connector.list("transforms").stream()
-            .filter(it -> !connector.isForSomeTopics(it))
-            .toList());
+  /** What can be said of a topic whose tables are not known. */
+  List<Objection> ofUnknownTable(String topic) {
+    List<Objection> objections = new ArrayList<>(ofQueries(table -> topic.endsWith("." + table)));
+    objections.addAll(
+        ofTransforms(
+            connector.list("transforms").stream()
+                .filter(it -> !connector.isForSomeTopics(it))
+                .toList()));
+    return objections;
+  }
+
+  private List<Objection> ofQueries(Predicate<String> isOwn) {
+    return connector.list(SELECTS).stream()
+        .filter(isOwn)
+        .map(table ->
+            Objection.loss(
+                connector.subject() + " has its own query for " + table + ", so a snapshot may lack rows",
+                "take the table out of " + SELECTS))
+        .toList();
   }
 
   private List<Objection> ofColumn(String column) {

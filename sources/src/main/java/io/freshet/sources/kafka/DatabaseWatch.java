@@ -14,7 +14,8 @@ import java.util.Optional;
 /** Holds a running source's server and tables against the list, about once a minute. */
 record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
   private static final Duration PERIOD = Duration.ofSeconds(50);
-  private static final Duration IN_TROUBLE = Duration.ofSeconds(5);
+  private static final Duration IN_TROUBLE = Duration.ofSeconds(15);
+  private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
 
   void run() throws InterruptedException {
     Findings findings = new Findings(source, context, Findings.Origin.DATABASE);
@@ -28,7 +29,7 @@ record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
     Optional<Problem> lastLoss = Optional.empty();
     long lossyAt = 0;
     while (true) {
-      boolean isSettled = false;
+      Duration pause = IN_TROUBLE;
       try {
         List<Objection> found = source.upstream.ofDatabase(activity.secrets());
         Optional<Problem> loss = Findings.lossAmong(found);
@@ -38,17 +39,19 @@ record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
         if (loss.isPresent() ? loss.equals(lastLoss) : isWhole) {
           boolean isLossy = findings.review(found, lossyAt, activity);
           lossyAt = isLossy ? System.currentTimeMillis() : 0;
-          isSettled = !isLossy && isWhole;
+          pause = isLossy || !isWhole ? IN_TROUBLE : PERIOD;
         } else {
           findings.show(found, activity);
+          pause = loss.isPresent() ? SECOND_LOOK : IN_TROUBLE;
         }
         lastLoss = loss;
       } catch (SQLException | InvalidInputException e) {
         findings.show(List.of(Upstream.unreadable(e)), activity);
       } catch (IOException _) {
         // The source is behind while its connector does not run, and says why.
+        pause = SECOND_LOOK;
       }
-      Thread.sleep(isSettled ? PERIOD : IN_TROUBLE);
+      Thread.sleep(pause);
     }
   }
 }

@@ -163,8 +163,8 @@ public final class Upstream {
     List<Objection> found = new ArrayList<>(look(secrets, list, topics, isNewLogin));
     if (earlier != null) {
       List<Objection> known = look(secrets, earlier.list, earlier.topics, false);
-      // A loss that only the new login shows would close searches at once.
-      found.removeIf(each -> known.contains(each) && !(isNewLogin && each.isLoss()));
+      // A loss that only a first login shows would close searches at once.
+      found.removeIf(each -> known.contains(each) && !(earlier.login == null && each.isLoss()));
     }
     requireNoLossAmong(found);
     List<Problem> unlisted =

@@ -1,5 +1,6 @@
 package io.freshet.testbed.sources;
 
+import org.junit.jupiter.params.provider.Arguments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -294,6 +295,69 @@ class DebeziumListTest {
     }
   }
 
+  /** The other listed types. Each line has a type and a value, which must come as it is. */
+  static Stream<Arguments> otherTypes() {
+    return Stream.of(
+        Arguments.of(
+            "pg",
+            """
+            cidr=10.1.0.0/16 macaddr=08:00:2b:01:02:03 int8range=[1,5) numrange=[1.5,2.5)
+            daterange=[2026-03-01,2026-04-01) ltree=a.b
+            """),
+        Arguments.of("my", "tinytext=a mediumtext=b longtext=c smallint=7"));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void otherTypes(String prefix, String types) {
+    CapturedDatabase database = prefix.equals("pg") ? postgres : mysql;
+    Map<String, String> values = pairs(types);
+    postgres.execute("create extension if not exists ltree");
+    run(database, "create table @ " + PLAIN);
+    values.keySet().forEach(type -> run(database, "alter table @ add of_%s %1$s".formatted(type)));
+    String row = "insert into @ values (%d, 'a', 'ok', '" + String.join("', '", values.values()) + "')";
+    run(database, row.formatted(1));
+    capture(database, "");
+    run(database, row.formatted(2));
+    String fields = ", of_" + String.join(": keyword, of_", values.keySet()) + ": keyword";
+    String yaml = yaml(database, table).replace(FIELDS, FIELDS + fields);
+    admit(yaml);
+    try (Rig rig = new Rig(yaml, folder).start()) {
+      expectServed(rig, "1", "2");
+      values.forEach((type, value) ->
+          assertThat(rig.shown("1", "catalog")).containsPattern("of_" + type + "':.?'\\Q" + value + "'"));
+      assertThat(rig.shown("2", "catalog")).isEqualTo(rig.shown("1", "catalog"));
+    } finally {
+      connect.remove(table);
+    }
+  }
+
+  @Test
+  void childrenMayBeDeletedWithTheirItemsRow() {
+    run(
+        mysql,
+        """
+        create table @ %s;
+        create table @_tags (n int primary key, video int, tag text,
+          foreign key (video) references @ (id) on delete cascade)
+        """
+            .formatted(PLAIN));
+    String yaml = yaml(mysql, "my").replace("format:", "reuses_ids: false, format:");
+    String tags =
+        yaml.substring(yaml.indexOf("  rows:"))
+            .replace("rows:", "tags:")
+            .replace("." + table + ",", "." + table + "_tags,")
+            .replace("group: catalog", "group: tags, many: true, paths: {id: after.video}");
+    String both = yaml.replace("groups: {", "groups: {tags: {many: true, fields: {tag: keyword}}, ") + tags;
+    admit(both);
+    run(mysql, "insert into @ values (1, 'a', 'ok'); insert into @_tags values (7, 1, 'oak')");
+    try (Rig rig = new Rig(both, folder).start()) {
+      Rig.eventually(() -> assertThat(rig.shown("1", "tags")).contains("oak"));
+      run(mysql, "delete from @");
+      rig.expect("1", "tags", "deleted");
+    }
+  }
+
   @Test
   void wrongLoginIsRefusedAtOnce() {
     run(postgres, "create table @ " + PLAIN);
@@ -537,12 +601,15 @@ class DebeziumListTest {
   private static Map<String, String> lossless(String more) {
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
     settings.put("poll.interval.ms", "50");
-    settings.putAll(
-        Splitter.onPattern("\\s+")
-            .omitEmptyStrings()
-            .withKeyValueSeparator(Splitter.on('=').limit(2))
-            .split(more));
+    settings.putAll(pairs(more));
     return settings;
+  }
+
+  private static Map<String, String> pairs(String text) {
+    return Splitter.onPattern("\\s+")
+        .omitEmptyStrings()
+        .withKeyValueSeparator(Splitter.on('=').limit(2))
+        .split(text);
   }
 
   private void run(CapturedDatabase database, String sql) {

@@ -82,6 +82,8 @@ class RealDebeziumTest {
                   "set errors.tolerance=none",
                   "take the table out of snapshot.select.statement.overrides",
                   "take 'flat' out of transforms"));
+      assertThat(fixes(check(topic, address)))
+          .contains("take the table out of snapshot.select.statement.overrides");
       connect.remove("checked");
     }
   }
