@@ -1,6 +1,5 @@
 package io.freshet.sources.capture;
 
-import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import io.freshet.model.config.Names;
 import io.freshet.sources.sql.TableName;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Judges those of a connector's settings that concern some tables, and not others. */
@@ -70,7 +70,10 @@ record TableSettings(ConnectorSettings connector) {
         .filter(isOwn)
         .map(table ->
             Objection.loss(
-                connector.subject() + " has its own query for " + table + ", so a snapshot may lack rows",
+                connector.subject()
+                    + " has its own query for "
+                    + table
+                    + ", so a snapshot may lack rows",
                 "take the table out of " + SELECTS))
         .toList();
   }

@@ -25,15 +25,20 @@ final class TaskWatch {
   /** A task shows as running before it has sent what has piled up. It gets at most this long. */
   private static final long CATCHING_UP_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** The connectors' settings are read for one in so many answers, and after each bad one. */
+  /** Finding the writers takes a request for each of Connect's connectors, so it is rarer. */
   private static final int PERIODS_A_LISTING = 20;
 
+  private static final int PERIODS_A_LISTING_IN_TROUBLE = 3;
+
+  private static final String REMEDY =
+      ", so no change arrives; read its status in Kafka Connect, and restart or resume it";
   private static final String UNANSWERED = "Kafka Connect has yet to show that Debezium runs";
 
   private final KafkaSource source;
   private final ConnectCheck connect;
   private final Activity activity;
   private Set<String> writers = Set.of();
+  private Optional<String> whyNoWriters = Optional.empty();
   private int listingDue;
 
   private TaskWatch(KafkaSource source, ConnectCheck connect, Activity activity) {
@@ -61,6 +66,7 @@ final class TaskWatch {
       long askedAt = System.nanoTime();
       Optional<String> trouble = trouble();
       if (trouble.isPresent()) {
+        listingDue = Math.min(listingDue, PERIODS_A_LISTING_IN_TROUBLE);
         failedAt = failedAt == null ? askedAt : failedAt;
         long now = System.nanoTime();
         trustedFrom = now + Math.min(now - failedAt, CATCHING_UP_NANOS);
@@ -77,22 +83,27 @@ final class TaskWatch {
   }
 
   private Optional<String> trouble() {
-    try {
-      if (--listingDue <= 0) {
+    if (--listingDue <= 0) {
+      listingDue = PERIODS_A_LISTING;
+      try {
         writers =
             connect.neededWriters(activity.secrets(), source.topics, source.tables.size() > 1);
-        listingDue = PERIODS_A_LISTING;
+        whyNoWriters = Optional.empty();
+      } catch (IOException | InvalidInputException e) {
+        whyNoWriters = unanswered(e);
       }
-      Optional<String> idle = connect.idleAmong(activity.secrets(), writers);
-      if (idle.isPresent()) {
-        listingDue = 0;
-      }
-      return idle.map(what ->
-          what
-              + ", so no change arrives; read its status in Kafka Connect, and restart or resume it");
-    } catch (IOException | InvalidInputException e) {
-      listingDue = 0;
-      return Optional.of("Kafka Connect does not show that Debezium runs: " + Activity.describe(e));
     }
+    try {
+      return whyNoWriters.isPresent()
+          ? whyNoWriters
+          : connect.idleAmong(activity.secrets(), writers).map(what -> what + REMEDY);
+    } catch (IOException | InvalidInputException e) {
+      return unanswered(e);
+    }
+  }
+
+  private static Optional<String> unanswered(Exception failure) {
+    return Optional.of(
+        "Kafka Connect does not show that Debezium runs: " + Activity.describe(failure));
   }
 }

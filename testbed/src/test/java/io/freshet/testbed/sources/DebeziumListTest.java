@@ -1,6 +1,5 @@
 package io.freshet.testbed.sources;
 
-import org.junit.jupiter.params.provider.Arguments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -315,7 +315,8 @@ class DebeziumListTest {
     postgres.execute("create extension if not exists ltree");
     run(database, "create table @ " + PLAIN);
     values.keySet().forEach(type -> run(database, "alter table @ add of_%s %1$s".formatted(type)));
-    String row = "insert into @ values (%d, 'a', 'ok', '" + String.join("', '", values.values()) + "')";
+    String row =
+        "insert into @ values (%d, 'a', 'ok', '" + String.join("', '", values.values()) + "')";
     run(database, row.formatted(1));
     capture(database, "");
     run(database, row.formatted(2));
@@ -325,7 +326,8 @@ class DebeziumListTest {
     try (Rig rig = new Rig(yaml, folder).start()) {
       expectServed(rig, "1", "2");
       values.forEach((type, value) ->
-          assertThat(rig.shown("1", "catalog")).containsPattern("of_" + type + "':.?'\\Q" + value + "'"));
+          assertThat(rig.shown("1", "catalog"))
+              .containsPattern("of_" + type + "':.?'\\Q" + value + "'"));
       assertThat(rig.shown("2", "catalog")).isEqualTo(rig.shown("1", "catalog"));
     } finally {
       connect.remove(table);
@@ -348,7 +350,8 @@ class DebeziumListTest {
             .replace("rows:", "tags:")
             .replace("." + table + ",", "." + table + "_tags,")
             .replace("group: catalog", "group: tags, many: true, paths: {id: after.video}");
-    String both = yaml.replace("groups: {", "groups: {tags: {many: true, fields: {tag: keyword}}, ") + tags;
+    String both =
+        yaml.replace("groups: {", "groups: {tags: {many: true, fields: {tag: keyword}}, ") + tags;
     admit(both);
     run(mysql, "insert into @ values (1, 'a', 'ok'); insert into @_tags values (7, 1, 'oak')");
     try (Rig rig = new Rig(both, folder).start()) {
