@@ -20,6 +20,12 @@ final class ViewShelf {
 
   private static final int MAX_UNRELEASED = 32;
 
+  /**
+   * The index keeps what each change replaces for as long as an earlier view is open. So a cut that
+   * stands still while writes go on, as it does without its keepers, keeps its view only so far.
+   */
+  static final int MAX_CHANGES_PAST_A_STUCK_CUT = 100_000;
+
   private record Superseded(long below, long atNanos) {}
 
   private final NavigableMap<Long, IndexView> views = new TreeMap<>();
@@ -35,6 +41,10 @@ final class ViewShelf {
     NavigableMap<Long, IndexView> unreleased = views.tailMap(cut, false);
     if (unreleased.size() > MAX_UNRELEASED) {
       unreleased.pollFirstEntry().getValue().release();
+      // An assembler goes this far ahead only if it cannot release.
+      if (view.sequence() - cut > MAX_CHANGES_PAST_A_STUCK_CUT) {
+        drop(views.headMap(cut, true));
+      }
     }
   }
 
