@@ -238,7 +238,8 @@ class RecoveryTest {
     assertThat(recover().before().survivor()).isNull();
 
     cluster.settle();
-    assertThat(cutAt("n4")).isEqualTo(before);
+    assertThat(before).isEqualTo(Cut.of(List.of(1L, 1L)));
+    assertThat(cutAt("n4")).isEqualTo(Cut.of(List.of(2L, 2L)));
     assertThat(cluster.control("n4").cuts().millis())
         .isEqualTo(time)
         .isGreaterThan(world.node("n4").environment().loop().wallMillis());
@@ -385,7 +386,7 @@ class RecoveryTest {
     assertThat(recover().before().absent()).containsExactlyInAnyOrder(down);
 
     world.runFor(Duration.ofSeconds(3));
-    assertThat(cluster.running()).allSatisfy(node -> assertThat(cutAt(node).sum()).isEqualTo(40));
+    assertThat(cluster.running()).allSatisfy(node -> assertThat(cutAt(node).sum()).isEqualTo(2 * 40));
     Stream.of(down).forEach(node -> world.node(node).resume());
     cluster.settle();
   }

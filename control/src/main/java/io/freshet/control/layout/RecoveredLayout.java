@@ -117,7 +117,11 @@ public record RecoveredLayout(
         .orElse(null);
   }
 
-  /** Only committed changes are ever released, so no earlier cut was past the shards' heads. */
+  /**
+   * Only committed changes are ever released, so no earlier cut was past the shards' heads. The new
+   * version of the configuration takes a sequence in each shard, and the cut begins there, so that no
+   * cut is served under both groups.
+   */
   private List<Epoch> epochs(Layout layout, List<String> nodes, long millis) {
     List<Keeper> keepers =
         nodes.stream()
@@ -127,9 +131,10 @@ public record RecoveredLayout(
                     .setIncarnation(requireNonNull(reports.get(node)).getIncarnation())
                     .build())
             .toList();
+    int step = configuration() == null ? 0 : 1;
     List<Long> heads =
         layout.shards().subList(0, layout.servingShards()).stream()
-            .map(shard -> requireNonNull(led.get(shard.getNumber())).getHead())
+            .map(shard -> requireNonNull(led.get(shard.getNumber())).getHead() + step)
             .toList();
     List<Epoch> epochs = new ArrayList<>();
     for (List<Long> floor : Lists.partition(heads, KeeperPlanner.SHARDS_A_RANGE)) {

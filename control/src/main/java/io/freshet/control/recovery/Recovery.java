@@ -29,7 +29,7 @@ public final class Recovery {
     /**
      * It runs on the loop.
      *
-     * @param layout the new group's first. The floors of its cut are the shards' heads
+     * @param layout the new group's first. The floors of its cut are just past the shards' heads
      * @param millis the present, by most nodes' clocks
      */
     void apply(Inherited metadata, Layout layout, long millis);

@@ -124,6 +124,10 @@ final class RecoveryAttempt {
     return Survey.take(env.rpc(), known, skipped, call, Recovery.TIME_TO_SURVEY)
         .thenCompose(survey -> {
           requireLatest(Math.max(survey.recovery(), survey.newest().recovery() + 1));
+          if (!survey.nodesThat(NodeReport::getHasPromised).contains(env.self().address())) {
+            throw new UnavailableException(
+                "this node stood still, cannot write to its disk or has agreed to another recovery");
+          }
           List<Integer> lacking = survey.shardsLackingMajority(promised);
           if (lacking.isEmpty()) {
             return completedFuture(survey);

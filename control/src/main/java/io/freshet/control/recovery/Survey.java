@@ -44,7 +44,9 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
    */
   static CompletableFuture<Survey> take(
       Rpc rpc, Layout known, Set<String> skipped, SurveyCall call, Duration timeout) {
-    return new Survey(known, new TreeSet<>(skipped), new TreeMap<>()).complete(rpc, call, timeout);
+    NavigableSet<String> done = new TreeSet<>(skipped);
+    done.remove(rpc.self().address());
+    return new Survey(known, done, new TreeMap<>()).complete(rpc, call, timeout);
   }
 
   private CompletableFuture<Survey> complete(Rpc rpc, SurveyCall call, Duration timeout) {

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
 
+import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
@@ -44,8 +45,8 @@ final class RecoveryScript {
   private final RandomGenerator random;
   private final Set<SimulatedNode> lost = new LinkedHashSet<>();
 
-  /** The nodes that run out of the others' reach, where an operator must let no client in. */
-  private final Set<SimulatedNode> avoided = new LinkedHashSet<>();
+  /** The nodes that have run on out of the others' reach in this round. */
+  private final Set<SimulatedNode> cutOff = new LinkedHashSet<>();
 
   private int openRuns;
   private int faultsLeft;
@@ -62,7 +63,15 @@ final class RecoveryScript {
   void play() {
     simulation.checker.allowStrict();
     simulation.boot();
-    cluster.avoidAll(avoided);
+    cluster.avoidAll(Sets.filter(Set.copyOf(cluster.machines()), this::isOutOfBounds));
+    world.onNodeFailure((machine, cause) -> {
+      if (String.valueOf(cause.getMessage()).endsWith("start the node again")) {
+        referee.tell(machine + " asks to be started again");
+        world.schedule(millis(1000), () -> cluster.start(machine));
+      } else {
+        referee.fail(Check.NODES_KEEP_RUNNING, machine + " stopped: " + cause, cause);
+      }
+    });
     simulation.traffic.loadColdItems("cold-", random.nextInt(1, 200));
     world
         .network()
@@ -105,7 +114,7 @@ final class RecoveryScript {
     simulation.nemesis.heal();
     simulation.await(this::insistOnLeader);
     simulation.heal();
-    avoided.clear();
+    cutOff.clear();
     simulation.await(this::splitLeft);
     simulation.await(new SplitScript(simulation)::leftovers);
     simulation.checkFreshness(Duration.ofSeconds(1));
@@ -119,6 +128,17 @@ final class RecoveryScript {
     return map().shards().size() < simulation.operator.shardsWanted()
         ? Optional.of("a split has not ended: " + map().placements())
         : simulation.health.problem();
+  }
+
+  /**
+   * An operator must keep clients from a node that runs on unawares. One that has no search replica
+   * and knows all shards keeps its clients here, since it can answer nothing before it meets the rest.
+   */
+  private boolean isOutOfBounds(SimulatedNode machine) {
+    ClusterMap own = cutOff.contains(machine) ? cluster.mapOn(machine) : null;
+    return own != null
+        && (cluster.shape().roles() != Shape.Roles.CONTROL_APART
+            || own.shards().size() < map().placements().size());
   }
 
   private List<SimulatedNode> controllers() {
@@ -184,10 +204,7 @@ final class RecoveryScript {
         case FROZEN -> victim.pause();
         case CUT_OFF -> {
           cutOffLost();
-          // Without a search replica of its own, it can answer nothing until it meets the others.
-          if (cluster.shape().roles() != Shape.Roles.CONTROL_APART) {
-            avoided.add(victim);
-          }
+          cutOff.add(victim);
         }
       }
     }

@@ -1,5 +1,9 @@
 package io.freshet.testbed.simulate;
 
+import java.util.Set;
+import io.freshet.simulation.SimulatedNode;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -17,6 +21,24 @@ import org.junit.jupiter.api.Test;
 
 /** The cut stands still while its keepers are away, and that is no reason to throttle. */
 class WithoutKeepersTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void searchesResumeWithinSecondsOfTheControlMajoritysReturn(boolean wasKilled) {
+    Simulation simulation = new Simulation(new Trial(Scenario.RECOVERY, 7, 1), _ -> {});
+    assertThat(simulation.cluster.shape().roles()).isEqualTo(Shape.Roles.CONTROL_APART);
+    simulation.boot();
+    List<SimulatedNode> away = simulation.cluster.machines().subList(0, 2);
+    away.forEach(wasKilled ? SimulatedNode::kill : SimulatedNode::pause);
+    simulation.cluster.avoidAll(Set.copyOf(away));
+    simulation.world.runFor(Duration.ofSeconds(40));
+
+    away.forEach(wasKilled ? simulation.cluster::start : SimulatedNode::resume);
+    simulation.world.runFor(Duration.ofSeconds(3));
+
+    simulation.clients.expectAnswers(true);
+    simulation.checkFreshness(Duration.ofSeconds(6));
+  }
+
   @Test
   void writesGoOnAndAreServedOnceTheKeepersAreBack() {
     Simulation simulation = new Simulation(new Trial(Scenario.FLOOD, 3, 1), _ -> {});

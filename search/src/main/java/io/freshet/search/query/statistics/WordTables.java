@@ -1,5 +1,6 @@
 package io.freshet.search.query.statistics;
 
+import io.freshet.runtime.Rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -74,6 +75,7 @@ public final class WordTables {
 
   private final Loop loop;
   private final Executor worker;
+  private final Rpc rpc;
   private final Metadata metadata;
   private final ReplicaChooser replicas;
   private final CountingTurn turn;
@@ -86,9 +88,6 @@ public final class WordTables {
 
   private @Nullable CompletableFuture<Void> renewal;
 
-  /** The recovery whose control group stores the tables that are held. */
-  private long recovery;
-
   private boolean isFailing;
   private long failedNanos;
   private long readNanos;
@@ -99,10 +98,12 @@ public final class WordTables {
   public WordTables(Environment environment, Metadata metadata, ReplicaChooser replicas) {
     this.loop = environment.loop();
     this.worker = environment.workers().serial("word-tables");
+    this.rpc = environment.rpc();
     this.metadata = metadata;
     this.replicas = replicas;
     this.turn = new CountingTurn(loop, metadata);
     this.earliness = 0.5 + 0.4 * Math.floorMod(replicas.seat(), 1000) / 1000;
+    rpc.watchRecoveries(held::clear);
   }
 
   /**
@@ -135,10 +136,6 @@ public final class WordTables {
   }
 
   private CompletableFuture<Choice> at(Attempt attempt) {
-    if (attempt.map().recovery() > recovery) {
-      recovery = attempt.map().recovery();
-      held.clear();
-    }
     long age = attempt.cut().sum();
     boolean isDue = isNextDue(age, attempt.index());
     // A later index's table only stands in: other gateways may not have it yet.
@@ -282,6 +279,9 @@ public final class WordTables {
   }
 
   private void hold(Held table) {
+    if (table.terms.getRecovery() != rpc.recovery()) {
+      return;
+    }
     held.merge(
         table.terms.getNumber(),
         table,
@@ -296,6 +296,7 @@ public final class WordTables {
     StoredTable.Builder next =
         StoredTable.newBuilder()
             .setFormat(FORMAT)
+            .setRecovery(rpc.recovery())
             .setNumber(last == null ? 0 : last.getNumber() + 1)
             .setIndex(last != null && follows ? last.getIndex() : attempt.index())
             .setAfter(after)
