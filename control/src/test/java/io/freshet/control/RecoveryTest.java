@@ -386,7 +386,8 @@ class RecoveryTest {
     assertThat(recover().before().absent()).containsExactlyInAnyOrder(down);
 
     world.runFor(Duration.ofSeconds(3));
-    assertThat(cluster.running()).allSatisfy(node -> assertThat(cutAt(node).sum()).isEqualTo(2 * 40));
+    assertThat(cluster.running())
+        .allSatisfy(node -> assertThat(cutAt(node).sum()).isEqualTo(2 * 40));
     Stream.of(down).forEach(node -> world.node(node).resume());
     cluster.settle();
   }

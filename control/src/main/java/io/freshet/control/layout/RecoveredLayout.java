@@ -119,8 +119,8 @@ public record RecoveredLayout(
 
   /**
    * Only committed changes are ever released, so no earlier cut was past the shards' heads. The new
-   * version of the configuration takes a sequence in each shard, and the cut begins there, so that no
-   * cut is served under both groups.
+   * version of the configuration takes a sequence in each shard, and the cut begins there, so that
+   * no cut is served under both groups.
    */
   private List<Epoch> epochs(Layout layout, List<String> nodes, long millis) {
     List<Keeper> keepers =

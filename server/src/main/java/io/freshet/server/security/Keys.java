@@ -174,7 +174,7 @@ public final class Keys {
                 "the key cannot be checked, because this node has not heard from the control group"
                     + " in the last "
                     + LEASE.toMinutes()
-                    + " minutes, or since its start. Only status, metrics and vouch work until it does");
+                    + " minutes, or since its start. Only status, metrics, vouch and recover work until it does");
           }
           return grant;
         });

@@ -1,8 +1,8 @@
 package io.freshet.testbed.simulate;
 
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Placement;
 import io.freshet.model.InvalidInputException;
@@ -132,7 +132,8 @@ final class RecoveryScript {
 
   /**
    * An operator must keep clients from a node that runs on unawares. One that has no search replica
-   * and knows all shards keeps its clients here, since it can answer nothing before it meets the rest.
+   * and knows all shards keeps its clients here, since it can answer nothing before it meets the
+   * rest.
    */
   private boolean isOutOfBounds(SimulatedNode machine) {
     ClusterMap own = cutOff.contains(machine) ? cluster.mapOn(machine) : null;

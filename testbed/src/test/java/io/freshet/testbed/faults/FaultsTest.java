@@ -43,6 +43,17 @@ class FaultsTest {
   }
 
   @Test
+  void promisesHoldWhenTheControlGroupIsLostAndRecovered(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) throws IOException {
+    Nodes.Layout layout = new Nodes.Layout(Nodes.Layout.CONTROL_APART, 0, true, null, null, null);
+    Trial.Load load = new Trial.Load(1, 200, 1000, Set.of(Feature.CONNECTORS), Workload.USUAL);
+    assertHolds(
+        new LocalTrial(
+                List.of(Fault.LOST_CONTROL_MAJORITY), layout, load, Duration.ofSeconds(3), false)
+            .run(dir, System.out::println));
+  }
+
+  @Test
   void aPlantedBugIsCaught(@TempDir Path dir) throws IOException {
     assertThat(run(dir, Set.of(), Defence.PERMANENT_TOMBSTONES, Fault.NONE).findings().broken())
         .contains(Promise.STAYS_DELETED);

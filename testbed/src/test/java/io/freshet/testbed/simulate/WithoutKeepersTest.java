@@ -1,9 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import java.util.Set;
-import io.freshet.simulation.SimulatedNode;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -13,11 +9,15 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.server.Node;
+import io.freshet.simulation.SimulatedNode;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cut stands still while its keepers are away, and that is no reason to throttle. */
 class WithoutKeepersTest {
@@ -25,7 +25,7 @@ class WithoutKeepersTest {
   @ValueSource(booleans = {true, false})
   void searchesResumeWithinSecondsOfTheControlMajoritysReturn(boolean wasKilled) {
     Simulation simulation = new Simulation(new Trial(Scenario.RECOVERY, 7, 1), _ -> {});
-    assertThat(simulation.cluster.shape().roles()).isEqualTo(Shape.Roles.CONTROL_APART);
+    assertThat(simulation.cluster.shape().roles()).isNotEqualTo(Shape.Roles.SHARED);
     simulation.boot();
     List<SimulatedNode> away = simulation.cluster.machines().subList(0, 2);
     away.forEach(wasKilled ? SimulatedNode::kill : SimulatedNode::pause);

@@ -1,6 +1,5 @@
 package io.freshet.search.query.statistics;
 
-import io.freshet.runtime.Rpc;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +9,7 @@ import io.freshet.control.recovery.Inherited;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.Rpc;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;

@@ -31,7 +31,7 @@ final class ControlFaults {
     int survivor = victims.withRoleOtherThan("control", victims.controlLeader());
     Integer[] two = members.stream().filter(node -> node != survivor).toArray(Integer[]::new);
     blows.kill(two);
-    recover();
+    recover(victims.withRole("staging"));
     blows.start(two);
     finish();
 
@@ -41,12 +41,15 @@ final class ControlFaults {
       Disks.wipe(nodes.data(node));
     }
     blows.start(all);
-    recover();
+    // A node that starts now takes no key for ordinary requests, as after the five minutes.
+    int restarted = victims.withRole("staging");
+    blows.kill(restarted);
+    blows.start(restarted);
+    recover(restarted);
     finish();
   }
 
-  private void recover() {
-    int node = victims.withRole("staging");
+  private void recover(int node) {
     Access access = nodes.accessTo(node);
     blows.hold();
     operator.await("the status to advise a recovery", () -> advisesRecovery(access));
