@@ -105,6 +105,12 @@ final class Schema {
     };
   }
 
+  /** A live value for a steady stream. It has no expiry, since staging hurries one that hides. */
+  static Fields steadyValue(ItemId id, int group, Version version) {
+    Fields value = value(id, group, version, false);
+    return group == QUALITY ? Fields.of(value.get(0), value.get(RANK), value.get(LINK)) : value;
+  }
+
   /** Of seven versions, one has expired and one never will. No run comes near either time. */
   static @Nullable Instant expiry(long version) {
     return version % 7 == 3 ? LONG_AGO : version % 7 == 5 ? FAR_AHEAD : null;

@@ -70,7 +70,7 @@ final class Sources {
         .distinct()
         .mapToObj(number -> ItemId.of("stream" + number))
         .<Change>map(id ->
-            new Change.Put(id, Schema.QUALITY, now, Schema.value(id, Schema.QUALITY, now, false)))
+            new Change.Put(id, Schema.QUALITY, now, Schema.steadyValue(id, Schema.QUALITY, now)))
         .toList();
   }
 

@@ -82,7 +82,7 @@ class SlowCopyTest {
     Version version = Version.of(1);
     Change row =
         new Change.Put(
-            id, Schema.QUALITY, version, Schema.value(id, Schema.QUALITY, version, false));
+            id, Schema.QUALITY, version, Schema.steadyValue(id, Schema.QUALITY, version));
     Configuration configuration =
         requireNonNull(requireNonNull(simulation.cluster.map()).configuration());
     assertThat(

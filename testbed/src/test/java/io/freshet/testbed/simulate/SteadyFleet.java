@@ -83,7 +83,7 @@ final class SteadyFleet {
     ItemId id = ItemId.of("stream" + world.random().nextInt(ITEMS));
     int group = number % CHANGES_A_TAKEDOWN == 0 ? Schema.MODERATION : Schema.QUALITY;
     Version version = Version.of(4 * (number + 1) + (group == Schema.MODERATION ? 0 : 2));
-    return new Change.Put(id, group, version, Schema.value(id, group, version, false));
+    return new Change.Put(id, group, version, Schema.steadyValue(id, group, version));
   }
 
   private void send(long first, List<Change> batch) {
