@@ -7,11 +7,13 @@ import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
+import io.freshet.sources.support.Statements;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -59,13 +61,20 @@ final class StandIn implements Closeable {
             .putObject("lookup")
             .put("url", url)
             .put("batch_size", BATCH)
-            .put("audit_per_second", 0);
+            .put("audit_per_second", 0)
+            .set("paths", pathsOf(group));
       }
       if (group.get("derive") instanceof ObjectNode derive && !derive.has("builtin")) {
-        derive.retain("from").put("url", url);
+        derive.retain("from").put("url", url).set("paths", pathsOf(group));
       }
     }
     return Configuration.parse(YAMLMapper.shared().writeValueAsString(root));
+  }
+
+  /** Its replies have no fields, and must pay their debts all the same. */
+  private static JsonNode pathsOf(JsonNode group) {
+    return Json.MAPPER.valueToTree(
+        Map.of(Statements.ABSENT_IS_NULL, List.copyOf(group.path("fields").propertyNames())));
   }
 
   private Reply answer(byte[] body) {
