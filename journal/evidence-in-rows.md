@@ -55,7 +55,7 @@ Nothing in a default connector's events marks the end of a transaction.
 | Connect's committed offset | Up to a minute | No |
 | A later change in each partition of the takedowns | Without bound, since takedowns are rare | Where it is there |
 | A later change in any topic of the connector, and 200 ms without a new record among the takedowns | Two looks, 100 ms apart | Yes |
-| The `END` marker of `provide.transaction.metadata` | The same | Yes, and silence then counts only after a minute |
+| The `END` marker of `provide.transaction.metadata` | The same | Yes, and silence then counts only after five minutes |
 | One second of silence | Debezium itself pauses for 500 ms between two polls, so less would not do | For the last transaction of a connector without markers |
 
 The takedowns must then also be staged. Their source's committed offsets show that, so the owner's reader needs no word from another node. If they stay behind for 5 s, replies name that source, and the item goes on.

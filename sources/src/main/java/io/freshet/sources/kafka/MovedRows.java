@@ -10,6 +10,7 @@ import io.freshet.model.LogEvent;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.kafka.ReadEvent.Trait;
+import io.freshet.sources.rows.Commit;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,9 @@ final class MovedRows {
 
   /** The same for their first delete that waited. */
   private final Map<String, Long> beganAt = new HashMap<>();
+
+  /** The same for the last time at which their marked end was still to come. */
+  private final Map<String, Long> unendedAt = new HashMap<>();
 
   /** Those that found no room since they were last asked for, and each partition's first such. */
   private final List<Reading> overflow = new ArrayList<>();
@@ -337,6 +342,26 @@ final class MovedRows {
   }
 
   /**
+   * A transaction whose marked end has not come may still bring an insert, however long it has been
+   * silent.
+   *
+   * @param awaitsMarker takes a transaction, and the time at which its first delete was read
+   */
+  void noteUnended(BiPredicate<Commit, Long> awaitsMarker, long nowNanos) {
+    Set<String> asked = new HashSet<>();
+    for (Waiting waiting : deletes.values()) {
+      Commit commit = waiting.event().row().commit();
+      String name = commitOf(waiting.event());
+      if (commit != null
+          && asked.add(name)
+          && awaitsMarker.test(commit, requireNonNull(beganAt.get(name)))) {
+        unendedAt.put(name, nowNanos);
+      }
+    }
+    unendedAt.keySet().retainAll(heardAt.keySet());
+  }
+
+  /**
    * The deletes whose inserts are overdue.
    *
    * @param readUpToNanos all that the topics held at this time has been given to {@link #passed}
@@ -368,7 +393,8 @@ final class MovedRows {
   private boolean isOver(String commit, long readUpToNanos) {
     long last = requireNonNull(heardAt.get(commit));
     long lasted = Math.min(last - requireNonNull(beganAt.get(commit)), LONGEST_PAUSE.toNanos());
-    return readUpToNanos - last >= GRACE.toNanos() + lasted;
+    return readUpToNanos - last >= GRACE.toNanos() + lasted
+        && readUpToNanos - unendedAt.getOrDefault(commit, last) > 0;
   }
 
   /** The deletes that wait only in the topic, behind holds, since the last call. */

@@ -8,7 +8,7 @@ import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.rows.Commit;
 import io.freshet.sources.rows.NewItems;
-import io.freshet.sources.rows.RowEvent;
+import io.freshet.sources.rows.StagedTails;
 import io.freshet.sources.rows.TailProbe;
 import io.freshet.sources.rows.TailWatch;
 import io.freshet.sources.stream.Reading;
@@ -28,7 +28,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Has a reader's {@link NewItems} wait for their takedowns. The consumer's thread uses it. */
+/**
+ * Has a reader's {@link NewItems} wait for their takedowns, and tells the reader which transactions
+ * Debezium is still sending. The consumer's thread uses it.
+ */
 final class NewItemGate implements AutoCloseable {
   static final Duration PAUSE = Duration.ofMillis(20);
 
@@ -39,7 +42,7 @@ final class NewItemGate implements AutoCloseable {
   private final List<String> hiding;
   private final NewItems items = new NewItems();
 
-  /** Null until an item has waited. */
+  /** Null until an event has waited. */
   private @Nullable TailWatch watch;
 
   NewItemGate(KafkaSource source, Context context, Activity activity, long maxBytes) {
@@ -66,7 +69,7 @@ final class NewItemGate implements AutoCloseable {
 
   /** Whether the event would have to wait here. */
   boolean concerns(Reading reading) {
-    return !hiding.isEmpty() && RowEvent.factsOf(reading).commit() != null;
+    return !hiding.isEmpty() && NewItems.isInsert(reading);
   }
 
   /**
@@ -106,14 +109,27 @@ final class NewItemGate implements AutoCloseable {
   private List<Reading> releasedDownTo(long bytes) throws InterruptedException {
     List<Reading> released = new ArrayList<>();
     while (!items.isEmpty()) {
-      watch = watch != null ? watch : new TailWatch(activity, this::probes);
-      released.addAll(items.released(watch.staged()));
+      released.addAll(items.released(tails()));
       if (items.bytes() <= bytes) {
         break;
       }
       Thread.sleep(PAUSE);
     }
     return released;
+  }
+
+  /** Whether the transaction's end will be marked, and nothing shows yet that it has been sent. */
+  boolean awaitsMarker(Commit commit, long heardAtNanos) {
+    if (commit.kind() != Commit.Kind.MARKED_CHANGE) {
+      return false;
+    }
+    StagedTails tails = tails();
+    return tails == null || !tails.havePassed(commit, heardAtNanos);
+  }
+
+  private @Nullable StagedTails tails() {
+    watch = watch != null ? watch : new TailWatch(activity, this::probes);
+    return watch.staged();
   }
 
   private List<TailProbe> probes() {

@@ -79,7 +79,7 @@ final class RowImage {
         key != null && hasMadeUpKey(envelope, key),
         spellings,
         isIdInDoubt,
-        envelope.is("c") ? envelope.commit() : null);
+        envelope.is("c") || envelope.is("d") ? envelope.commit() : null);
   }
 
   /**

@@ -450,6 +450,7 @@ final class TopicReader {
       stageUnlessHalf(sharedKeys.overdue(outages.silenceUpTo(ends.readUpTo(consumer))), topics);
     }
     if (!movedRows.isEmpty()) {
+      movedRows.noteUnended(newItems::awaitsMarker, System.nanoTime());
       stage(
           movedRows.release(
               withheld.read(movedRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer))))),

@@ -1,5 +1,6 @@
 package io.freshet.sources.rows;
 
+import io.freshet.model.LogEvent;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Target;
 import java.util.ArrayDeque;
@@ -28,6 +29,13 @@ public final class NewItems {
 
   private long bytes;
 
+  public static boolean isInsert(Reading reading) {
+    LogEvent log = reading.event().log();
+    return log != null
+        && log.kind() == LogEvent.Kind.INSERT
+        && RowEvent.factsOf(reading).commit() != null;
+  }
+
   /**
    * The readings that need not wait.
    *
@@ -39,7 +47,7 @@ public final class NewItems {
       Target target = reading.target();
       Commit commit = RowEvent.factsOf(reading).commit();
       Wait wait = items.get(target);
-      if (target != null && commit != null && isNew.test(reading)) {
+      if (target != null && commit != null && isInsert(reading) && isNew.test(reading)) {
         Wait last = waits.peekLast();
         if (last == null || last.readAtNanos() != nowNanos || !last.commit().isOf(commit)) {
           waits.add(new Wait(commit, nowNanos, new ArrayList<>()));

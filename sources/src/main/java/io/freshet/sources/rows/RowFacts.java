@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param spellings the ids that the event may stand for, the likeliest first; empty if it has only
  *     one
  * @param isIdInDoubt whether only staging can tell which of those is meant
- * @param commit for an insert, its transaction
+ * @param commit for an insert or a delete, its transaction
  */
 public record RowFacts(
     List<String> absent,

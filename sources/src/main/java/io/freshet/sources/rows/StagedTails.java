@@ -6,7 +6,7 @@ package io.freshet.sources.rows;
  */
 public record StagedTails(Tails earlier, Tails later) {
   /** The time between the looks lets rows arrive that the producer has sent out of order. */
-  boolean havePassed(Commit commit, long heardAtNanos) {
+  public boolean havePassed(Commit commit, long heardAtNanos) {
     return earlier.havePassed(commit, heardAtNanos) && later.havePassed(commit, heardAtNanos);
   }
 }

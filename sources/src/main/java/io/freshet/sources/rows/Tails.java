@@ -14,7 +14,7 @@ public record Tails(long atNanos, List<Tail> partitions, boolean seesMarkers) {
   static final Duration SILENCE = Duration.ofSeconds(1);
 
   /** A marker that is this late has been filtered out. */
-  static final Duration SILENCE_BEFORE_A_MARKER = Duration.ofMinutes(1);
+  static final Duration SILENCE_BEFORE_A_MARKER = Duration.ofMinutes(5);
 
   /** A producer with a backlog serves each of its partitions far more often than this. */
   static final Duration DRAINED = Duration.ofMillis(200);

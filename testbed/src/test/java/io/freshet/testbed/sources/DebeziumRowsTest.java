@@ -1,6 +1,7 @@
 package io.freshet.testbed.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
@@ -9,6 +10,8 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -210,6 +213,50 @@ class DebeziumRowsTest extends KafkaFixture {
 
     rig.expect("a", "catalog", "{'title':'secret'}");
     assertThat(served).containsExactly("b {'title':'new'}");
+  }
+
+  @Test
+  void deleteWaitsThroughAStallForTheMarkedEndOfItsTransaction() {
+    into = topic + ".videos";
+    broker.createTopic(into, 1);
+    broker.createTopic(topic + ".transaction", 1);
+    String owner = OWNER + ", reuses_ids: false";
+    rig = new Rig(yaml(owner).replace("topic: " + topic, "topic: " + into), folder).start();
+    String row = "'id':'%s','title':'%s','body':null";
+    for (String id : List.of("moved", "ended")) {
+      post(event(0, "c", "{'id':'" + id + "'}", row.formatted(id, "old")));
+      rig.expect(id, "catalog", "{'title':'old'}");
+    }
+    rig.write(
+        new Change.Put(ItemId.of("moved"), rig.group("tags"), Version.of(1), Fields.of("kept")));
+
+    mark("BEGIN");
+    post(marked(event(0, "d", "{'id':'moved'}", "'id':'moved'")));
+    post(marked(event(0, "d", "{'id':'ended'}", "'id':'ended'")));
+    rig.expect("moved", "catalog", "pending");
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> rig.shown("moved", "catalog").equals("pending"));
+    post(marked(event(0, "c", "{'id':'moved'}", row.formatted("moved", "new"))));
+    mark("END");
+
+    rig.expect("ended", "catalog", "deleted");
+    assertThat(rig.shown("moved", "catalog")).isEqualTo("{'title':'new'}");
+    assertThat(rig.shown("moved", "tags")).isEqualTo("{'tags':'kept'}");
+  }
+
+  /** The event as one of the transaction 900, whose connector marks its ends. */
+  private ProducerRecord<String, String> marked(ProducerRecord<String, String> event) {
+    String value =
+        "{\"transaction\":{\"id\":\"900:%d\"},".formatted(lsn)
+            + event.value().substring(1).replaceAll("(txId|ts_ms)\":\\d+", "$1\":900");
+    return new ProducerRecord<>(event.topic(), event.partition(), event.key(), value);
+  }
+
+  private void mark(String status) {
+    String value = "{'status':'%s','id':'900:%d','ts_ms':900}".formatted(status, lsn);
+    post(new ProducerRecord<>(topic + ".transaction", value.replace('\'', '"')));
   }
 
   private void startWithItem(String settings) {
