@@ -79,11 +79,11 @@ final class Bases implements AutoCloseable {
       long last,
       Consumer<ConsumerRecord<byte[], byte[]>> ifPresent) {
     if (consumer == null) {
-      consumer = source.connectAlone(secrets, SMALL_FETCHES);
+      consumer = source.clients.connectAlone(secrets, SMALL_FETCHES);
     }
     consumer.assign(Set.of(partition));
     consumer.seek(partition, first);
-    long deadline = System.nanoTime() + KafkaSource.BROKER_PATIENCE.toNanos();
+    long deadline = System.nanoTime() + KafkaClients.BROKER_PATIENCE.toNanos();
     try {
       while (System.nanoTime() - deadline < 0) {
         List<ConsumerRecord<byte[], byte[]>> records =
@@ -112,7 +112,7 @@ final class Bases implements AutoCloseable {
   @Override
   public void close() {
     if (consumer != null) {
-      KafkaSource.close(consumer);
+      KafkaClients.close(consumer);
       consumer = null;
     }
   }

@@ -1,27 +1,24 @@
 package io.freshet.sources.kafka;
 
+import static io.freshet.sources.kafka.KafkaClients.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import io.freshet.model.FirstReadGaps;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.children.ChildCopier;
 import io.freshet.sources.children.StrayCopies;
 import io.freshet.sources.compare.ComparisonCheck;
-import io.freshet.sources.compare.Comparisons;
 import io.freshet.sources.compare.Schedule;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;
 import io.freshet.sources.rows.GroupWriters;
-import io.freshet.sources.rows.SecondRows;
 import io.freshet.sources.stream.ImportedRow;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
@@ -30,7 +27,6 @@ import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
-import io.freshet.sources.support.FirstReads;
 import io.freshet.sources.support.JsonMapping;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
@@ -56,51 +52,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** A source of {@code type: kafka}. */
 public final class KafkaSource implements Source {
-  static final Duration BROKER_PATIENCE = Duration.ofSeconds(5);
-
   private static final Pattern TOPIC = Pattern.compile("[a-zA-Z0-9._-]{1,249}");
-  private static final Pattern SECRET_PROPERTY = Pattern.compile("password|secret|jaas|\\.key$");
   private static final Pattern NO_VERSION =
       Pattern.compile("source\\.(file|pos|row|gtid|thread|server_id|txId|xmin|sequence)|ts_[mun]s");
-  private static final Set<String> LOGIN_WORDS = Set.of("required", "username", "password");
-  private static final Map<String, String> DEFAULTS =
-      Map.of(
-          "isolation.level",
-          "read_committed",
-          "allow.auto.create.topics",
-          "false",
-          // Each may unpack to a megabyte, however small it was on the wire.
-          "max.poll.records",
-          "16",
-          "max.partition.fetch.bytes",
-          "4194304",
-          "fetch.max.bytes",
-          "8388608",
-          "metadata.max.age.ms",
-          "5000",
-          "enable.metrics.push",
-          "false");
-  private static final Map<String, String> FIXED =
-      Map.of(
-          "enable.auto.commit",
-          "false",
-          "auto.offset.reset",
-          "none",
-          "key.deserializer",
-          ByteArrayDeserializer.class.getName(),
-          "value.deserializer",
-          ByteArrayDeserializer.class.getName());
 
   final List<String> topics;
 
@@ -155,7 +117,7 @@ public final class KafkaSource implements Source {
   volatile boolean hasLargeEvents;
 
   private final PartitionErrands lent = new PartitionErrands(this);
-  private final Map<String, String> properties;
+  final KafkaClients clients;
   private final Setting block;
 
   /**
@@ -237,15 +199,7 @@ public final class KafkaSource implements Source {
             ofItsDatabase.put(other, ofOther.id());
           }
         });
-    properties = Settings.textMap(block.get("properties"));
-    for (String key : properties.keySet()) {
-      if (FIXED.containsKey(key)) {
-        throw block.get("properties").get(key).error("the connector sets this itself");
-      }
-    }
-    properties.put(
-        "bootstrap.servers",
-        block.get("brokers").values().stream().map(Setting::text).collect(Collectors.joining(",")));
+    clients = new KafkaClients(block);
   }
 
   private static void requireChildTable(Setting block) {
@@ -522,10 +476,10 @@ public final class KafkaSource implements Source {
 
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
-    List<Problem> problems = new ArrayList<>(checkTopics(secrets));
+    List<Problem> problems = new ArrayList<>(new TopicCheck(this, secrets).missingTopics());
     framing.check(secrets).ifPresent(problems::add);
     if (problems.isEmpty()) {
-      problems.addAll(checkColumns(secrets));
+      problems.addAll(new TopicCheck(this, secrets).misfits());
       problems.addAll(closingStarts(secrets));
     }
     faults.forEach(fault -> problems.add(fault.problem()));
@@ -568,48 +522,13 @@ public final class KafkaSource implements Source {
         : List.of();
   }
 
-  private List<Problem> checkColumns(Secrets secrets) {
-    KafkaConsumer<byte[], byte[]> consumer = connectAlone(secrets, Map.of());
-    try {
-      SchemaCheck check =
-          new SchemaCheck(reader.values, reader.image, record -> eventOf(record, secrets));
-      return topics.stream().flatMap(topic -> check.misfits(consumer, topic).stream()).toList();
-    } catch (KafkaException | UnavailableException e) {
-      return List.of(
-          new Problem(
-              "cannot read the newest events: " + explain(e), "let the user read the topics"));
-    } finally {
-      close(consumer);
-    }
-  }
-
-  private List<Problem> checkTopics(Secrets secrets) {
-    try {
-      KafkaConsumer<byte[], byte[]> consumer = connect(secrets, Map.of());
-      try {
-        return topics.stream()
-            .filter(topic -> consumer.partitionsFor(topic, BROKER_PATIENCE).isEmpty())
-            .map(topic ->
-                new Problem("there is no topic " + topic, "create it, or correct its name"))
-            .toList();
-      } finally {
-        close(consumer);
-      }
-    } catch (KafkaException | InvalidInputException e) {
-      return List.of(
-          new Problem(
-              "cannot read from the brokers: " + explain(e),
-              "check brokers, and the security settings under properties"));
-    }
-  }
-
   /** Reads the group's offsets and one event. It neither joins the group nor commits. */
   @Override
   public void practise(Context context, Secrets secrets) throws InterruptedException {
     KafkaConsumer<byte[], byte[]> consumer =
-        connect(secrets, Map.of("group.id", groupId(context), "max.poll.records", "1"));
+        clients.connect(secrets, Map.of("group.id", groupId(context), "max.poll.records", "1"));
     try {
-      Admin admin = admin(secrets);
+      Admin admin = clients.admin(secrets);
       try {
         Task.await(admin.describeTopics(topics).allTopicNames());
         Task.await(admin.listConsumerGroupOffsets(consumer.groupMetadata().groupId()).all());
@@ -622,7 +541,7 @@ public final class KafkaSource implements Source {
       consumer.seekToBeginning(first);
       consumer.poll(Duration.ofSeconds(1));
     } finally {
-      close(consumer);
+      KafkaClients.close(consumer);
     }
   }
 
@@ -687,80 +606,14 @@ public final class KafkaSource implements Source {
                 .passed(new ReplayedDeletes(this).passed(context, readings)));
   }
 
-  /**
-   * Approves the sweeps that dead letters have asked about, and vouches for a first read. If
-   * neither waits, it gives up a snapshot that has not ended.
-   */
   @Override
   public void resume(Context context) throws InterruptedException {
-    if (SecondRows.vouch(context, name) || new ConnectWatch(this, context).vouch()) {
-      return;
-    }
-    FirstReads reads = new FirstReads(context);
-    List<Gap> unproven = reads.gapsOf(name, filled);
-    boolean isUnproven = !unproven.isEmpty();
-    boolean isAsking = Questions.approval(context, name).get() != null;
-    if (!isUnproven && !isAsking && SentByConnect.vouch(context, name)) {
-      return;
-    }
-    UnendedSnapshot unended =
-        new UnendedSnapshot(this, context, new SnapshotLog(this, context, () -> {}));
-    if (!isUnproven && !isAsking && unended.isOpen()) {
-      unended.giveUp();
-      return;
-    }
-    if (!isUnproven && !isAsking && ReuseOfIds.keepLifelessValues(context, this)) {
-      return;
-    }
-    if (!isUnproven && !isAsking && Comparisons.resume(context, name)) {
-      return;
-    }
-    if (!isUnproven && !isAsking && new ConnectWatch(this, context).vouchAhead()) {
-      return;
-    }
-    if (!isAsking
-        && FirstReadGaps.canHide(context.configuration(), filled)
-        && reads.isOnlyBelieved(name, filled)) {
-      reads.note(name, filled);
-      return;
-    }
-    if (isUnproven) {
-      reads.say(FirstReads.Word.IS_WHOLE, unproven);
-    }
-    if (!isUnproven || isAsking) {
-      Questions.approve(context, name);
-    }
-  }
-
-  /**
-   * @param membership settings that the user's own may replace
-   */
-  KafkaConsumer<byte[], byte[]> connect(Secrets secrets, Map<String, String> membership) {
-    return connect(secrets, membership, new PollLimit(false));
-  }
-
-  KafkaConsumer<byte[], byte[]> connect(
-      Secrets secrets, Map<String, String> membership, PollLimit limit) {
-    return new KafkaConsumer<>(
-        consumerSettings(secrets, membership), new ByteArrayDeserializer(), limit);
+    Resumption.resume(this, filled, context);
   }
 
   /** Whether its readers may poll {@linkplain PollLimit many records} at once. */
   boolean pollsMany() {
-    return !hasLargeEvents && !properties.containsKey("max.poll.records");
-  }
-
-  /** Connects outside the consumer group, even one that the user has named. */
-  KafkaConsumer<byte[], byte[]> connectAlone(Secrets secrets, Map<String, String> fetching) {
-    return connectAlone(secrets, fetching, new PollLimit(false));
-  }
-
-  KafkaConsumer<byte[], byte[]> connectAlone(
-      Secrets secrets, Map<String, String> fetching, PollLimit limit) {
-    Map<String, Object> settings = consumerSettings(secrets, Map.of());
-    settings.putAll(fetching);
-    settings.keySet().removeIf(key -> key.startsWith("group."));
-    return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), limit);
+    return !hasLargeEvents && !clients.sets("max.poll.records");
   }
 
   List<TopicPartition> partitions(KafkaConsumer<byte[], byte[]> consumer) {
@@ -770,53 +623,7 @@ public final class KafkaSource implements Source {
         .toList();
   }
 
-  private Map<String, Object> consumerSettings(Secrets secrets, Map<String, String> membership) {
-    Map<String, Object> settings = new HashMap<>(DEFAULTS);
-    settings.putAll(membership);
-    settings.putAll(expand(secrets));
-    settings.putAll(FIXED);
-    return settings;
-  }
-
   Topics topics(Activity activity) {
-    return new Topics(admin(activity.secrets()), topics, activity);
-  }
-
-  Admin admin(Secrets secrets) {
-    return Admin.create(expand(secrets));
-  }
-
-  static String explain(Throwable failure) {
-    return Activity.isUntrustedServer(failure)
-        ? "the broker's certificate is not from a trusted authority; name its authority in ssl.truststore.location"
-        : Activity.describe(failure);
-  }
-
-  Map<String, Object> expand(Secrets secrets) {
-    Map<String, Object> settings = new HashMap<>();
-    properties.forEach((key, text) -> {
-      String value = secrets.expand(text);
-      if (SECRET_PROPERTY.matcher(key).find()) {
-        hide(secrets, key, value);
-      }
-      settings.put(key, value);
-    });
-    return settings;
-  }
-
-  private static void hide(Secrets secrets, String key, String value) {
-    secrets.hide(value);
-    if (key.contains("jaas")) {
-      // An error about a malformed login quotes single words of it.
-      Stream.of(value.split("[\\s=;\"']+"))
-          .filter(word -> word.length() > 3 && !LOGIN_WORDS.contains(word))
-          .forEach(secrets::hide);
-    }
-  }
-
-  static void close(KafkaConsumer<byte[], byte[]> consumer) {
-    // The client cannot close on an interrupted thread, and whoever interrupted it is done with it.
-    Thread.interrupted();
-    consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+    return new Topics(clients.admin(activity.secrets()), topics, activity);
   }
 }

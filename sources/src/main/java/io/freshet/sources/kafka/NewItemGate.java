@@ -144,7 +144,7 @@ final class NewItemGate implements AutoCloseable {
       settings.put("group.id", other.groupId(context));
       probes.add(
           new TailProbe(
-              other.connect(secrets, settings),
+              other.clients.connect(secrets, settings),
               other.topics,
               _ -> false,
               true,
@@ -154,7 +154,7 @@ final class NewItemGate implements AutoCloseable {
     String prefix = source.topics.getFirst().replaceFirst("\\..*", "") + ".";
     probes.addFirst(
         new TailProbe(
-            source.connectAlone(secrets, TailProbe.SETTINGS),
+            source.clients.connectAlone(secrets, TailProbe.SETTINGS),
             source.topics,
             topic -> topic.startsWith(prefix) && !ofOthers.contains(topic),
             false,

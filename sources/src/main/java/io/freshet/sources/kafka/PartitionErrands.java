@@ -93,7 +93,9 @@ final class PartitionErrands {
     Resting reader = resting.remove(order.share());
     if (reader == null) {
       PollLimit limit = new PollLimit(source.pollsMany());
-      reader = new Resting(source.connectAlone(activity.secrets(), limit.settings(), limit), limit);
+      reader =
+          new Resting(
+              source.clients.connectAlone(activity.secrets(), limit.settings(), limit), limit);
     }
     boolean isSound = false;
     try (Sink sink = new Sink(Epochs.follow(context, source), Origin.live(source.name), activity)) {
@@ -104,7 +106,7 @@ final class PartitionErrands {
       if (isSound) {
         rest(order.share(), new Resting(reader.consumer(), reader.limit()));
       } else {
-        KafkaSource.close(reader.consumer());
+        KafkaClients.close(reader.consumer());
       }
     }
   }
@@ -112,7 +114,7 @@ final class PartitionErrands {
   @SuppressWarnings("ReferenceEquality") // A later rest of the same consumer is another object.
   private void rest(String share, Resting reader) {
     if (resting.putIfAbsent(share, reader) != null) {
-      KafkaSource.close(reader.consumer());
+      KafkaClients.close(reader.consumer());
       return;
     }
     Thread.startVirtualThread(() -> {
@@ -123,7 +125,7 @@ final class PartitionErrands {
             if (now != reader) {
               return now;
             }
-            KafkaSource.close(now.consumer());
+            KafkaClients.close(now.consumer());
             return null;
           });
     });
@@ -168,7 +170,7 @@ final class PartitionErrands {
       spots.forEach((partition, spot) -> {
         progress.put(partition, new Progress(partition, spot.offset(), new ClockLead()));
         if (!underWay.contains(partition)
-            || consumer.position(partition, KafkaSource.BROKER_PATIENCE) != spot.next()) {
+            || consumer.position(partition, KafkaClients.BROKER_PATIENCE) != spot.next()) {
           consumer.seek(partition, spot.offset());
         }
       });

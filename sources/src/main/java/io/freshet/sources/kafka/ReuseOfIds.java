@@ -45,7 +45,7 @@ final class ReuseOfIds {
   /** Those that are known to be. Brokers that do not answer must not stop a change. */
   static List<String> compactedAmong(List<String> names, KafkaSource source) {
     Activity activity = new Activity(source.name, source.kind(), new SimpleMeterRegistry());
-    try (Topics topics = new Topics(source.admin(activity.secrets()), names, activity)) {
+    try (Topics topics = new Topics(source.clients.admin(activity.secrets()), names, activity)) {
       return names.stream().filter(topics::isCompacted).toList();
     } catch (KafkaException | InvalidInputException e) {
       return List.of();

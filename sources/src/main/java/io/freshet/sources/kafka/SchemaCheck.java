@@ -1,7 +1,7 @@
 package io.freshet.sources.kafka;
 
 import static io.freshet.sources.kafka.Columns.text;
-import static io.freshet.sources.kafka.KafkaSource.BROKER_PATIENCE;
+import static io.freshet.sources.kafka.KafkaClients.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.InvalidInputException;

@@ -142,7 +142,7 @@ final class SentByConnect {
   }
 
   private Map<TopicPartition, Long> endsOf(List<String> topics) {
-    try (KafkaConsumer<byte[], byte[]> brokers = source.connectAlone(secrets, Map.of())) {
+    try (KafkaConsumer<byte[], byte[]> brokers = source.clients.connectAlone(secrets, Map.of())) {
       return brokers.endOffsets(
           topics.stream()
               .flatMap(topic -> brokers.partitionsFor(topic).stream())

@@ -133,7 +133,7 @@ final class TopicEnds implements Running {
   }
 
   private void watch() throws InterruptedException {
-    try (ProvenEnds brokers = new ProvenEnds(source.expand(activity.secrets()))) {
+    try (ProvenEnds brokers = new ProvenEnds(source.clients.expand(activity.secrets()))) {
       while (true) {
         try {
           look(brokers);

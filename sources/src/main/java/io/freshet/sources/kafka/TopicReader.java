@@ -143,13 +143,13 @@ final class TopicReader {
     Map<String, String> settings = new HashMap<>(limit.settings());
     settings.put("group.id", source.groupId(context));
     settings.put("client.id", "freshet-" + activity.name());
-    consumer = source.connect(activity.secrets(), settings, limit);
+    consumer = source.clients.connect(activity.secrets(), settings, limit);
     lender = new Lender(source, context, activity, errands, consumer, progress);
   }
 
   /** Reads until something fails, the topics have changed, or events must be read again. */
   void run() throws InterruptedException {
-    Admin admin = source.admin(activity.secrets());
+    Admin admin = source.clients.admin(activity.secrets());
     try (sink;
         Task _ = scout.start(() -> sink.isThrottled() || registry.isWaiting(), withheld::mayHide);
         lateRows;
@@ -201,9 +201,9 @@ final class TopicReader {
       sink.flush();
       checkpoint.advance(skippedFrom.isEmpty() ? offsets() : skippedFrom);
     } catch (AuthenticationException e) {
-      throw new UnavailableException(KafkaSource.explain(e));
+      throw new UnavailableException(KafkaClients.explain(e));
     } finally {
-      KafkaSource.close(consumer);
+      KafkaClients.close(consumer);
     }
   }
 
@@ -421,7 +421,7 @@ final class TopicReader {
     return TopicReload.sum(
         consumer.beginningOffsets(
             Sets.filter(progress.keySet(), each -> each.topic().equals(topic)),
-            KafkaSource.BROKER_PATIENCE));
+            KafkaClients.BROKER_PATIENCE));
   }
 
   private void stageInTheirTurn(List<Reading> readings, Topics topics, TopicEnds ends)

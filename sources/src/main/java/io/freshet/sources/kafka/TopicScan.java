@@ -24,7 +24,7 @@ final class TopicScan implements AutoCloseable {
   TopicScan(KafkaSource source, Secrets secrets) {
     this.source = source;
     this.secrets = secrets;
-    consumer = source.connectAlone(secrets, Map.of());
+    consumer = source.clients.connectAlone(secrets, Map.of());
   }
 
   interface Visitor {
@@ -48,7 +48,7 @@ final class TopicScan implements AutoCloseable {
   }
 
   private Map<TopicPartition, Long> provenEnds(Collection<TopicPartition> partitions) {
-    try (ProvenEnds brokers = new ProvenEnds(source.expand(secrets))) {
+    try (ProvenEnds brokers = new ProvenEnds(source.clients.expand(secrets))) {
       return brokers
           .find(
               partitions.stream()
@@ -87,7 +87,7 @@ final class TopicScan implements AutoCloseable {
   /** The same for any topic. One that the source's user may not see has none. */
   List<TopicPartition> partitionsOfAny(String topic) {
     try {
-      return consumer.partitionsFor(topic, KafkaSource.BROKER_PATIENCE).stream()
+      return consumer.partitionsFor(topic, KafkaClients.BROKER_PATIENCE).stream()
           .map(each -> new TopicPartition(topic, each.partition()))
           .toList();
     } catch (TopicAuthorizationException _) {
@@ -139,6 +139,6 @@ final class TopicScan implements AutoCloseable {
 
   @Override
   public void close() {
-    KafkaSource.close(consumer);
+    KafkaClients.close(consumer);
   }
 }

@@ -87,7 +87,7 @@ final class TopicScout {
     Map<TopicPartition, OffsetAndMetadata> starts = staged;
     // Events that have expired meanwhile are the reader's to report.
     KafkaConsumer<byte[], byte[]> consumer =
-        source.connectAlone(activity.secrets(), Map.of("auto.offset.reset", "earliest"));
+        source.clients.connectAlone(activity.secrets(), Map.of("auto.offset.reset", "earliest"));
     try {
       consumer.assign(starts.keySet());
       starts.forEach((partition, at) ->
@@ -105,7 +105,7 @@ final class TopicScout {
         records.nextOffsets().forEach((partition, next) -> scouted.put(partition, next.offset()));
       }
     } finally {
-      KafkaSource.close(consumer);
+      KafkaClients.close(consumer);
     }
   }
 

@@ -159,7 +159,7 @@ final class Topics implements AutoCloseable {
   Optional<Map<TopicPartition, OffsetAndMetadata>> committed(String group) {
     var patience =
         new ListConsumerGroupOffsetsOptions()
-            .timeoutMs((int) KafkaSource.BROKER_PATIENCE.toMillis());
+            .timeoutMs((int) KafkaClients.BROKER_PATIENCE.toMillis());
     try {
       return Optional.of(
           await(admin.listConsumerGroupOffsets(group, patience).partitionsToOffsetAndMetadata()));
@@ -219,7 +219,7 @@ final class Topics implements AutoCloseable {
   private Map<String, Config> fetchSettings() {
     Map<String, Config> found = new HashMap<>();
     DescribeConfigsOptions patience =
-        new DescribeConfigsOptions().timeoutMs((int) KafkaSource.BROKER_PATIENCE.toMillis());
+        new DescribeConfigsOptions().timeoutMs((int) KafkaClients.BROKER_PATIENCE.toMillis());
     for (String name : names) {
       ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
       try {
@@ -265,7 +265,7 @@ final class Topics implements AutoCloseable {
   /** One topic that cannot be had must not stop the others. */
   private Map<String, Shape> fetchShapes() {
     Map<String, Shape> found = new HashMap<>();
-    describe(names, (int) KafkaSource.BROKER_PATIENCE.toMillis())
+    describe(names, (int) KafkaClients.BROKER_PATIENCE.toMillis())
         .forEach((topic, answer) -> {
           try {
             found.put(topic, Shape.of(await(answer)));
@@ -307,7 +307,7 @@ final class Topics implements AutoCloseable {
     return switch (Throwables.getRootCause(failure)) {
       case UnknownTopicOrPartitionException _ -> "there is no topic " + topic;
       case TimeoutException _ -> "the brokers do not answer";
-      default -> KafkaSource.explain(failure);
+      default -> KafkaClients.explain(failure);
     };
   }
 
