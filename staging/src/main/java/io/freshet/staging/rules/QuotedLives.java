@@ -309,10 +309,10 @@ record QuotedLives(Step step) {
                       refused,
                       (isSince06() && hasGoneBack(cell)) ? "written" : "answered \"deleted\""));
     }
-    Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);
-    if (decision.outcome() == Outcome.DELETED && decision.row() == null) {
-      return refused(decision, cell, line);
-    }
+    Version removal = versionOfRemoval(change);
+if (removal != null && !removal.isAfter(refused) && cell.version() == null && !hasGoneBack(cell)) { return lost(cell); }
+Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);
+if (decision.outcome() == Outcome.DELETED && decision.row() == null) { return refused(decision, cell, line != null ? line : removal); }
     Row row = decision.row();
     if (isSince06()
         && row != null
@@ -386,7 +386,11 @@ record QuotedLives(Step step) {
     };
   }
 
-  private static boolean isBlindEdit(Change change) {
+  /** The same for the delete of a group's row. One that is late has nothing to tell its sender. */
+private @Nullable Version versionOfRemoval(Change change) {
+ return step.edition().isSince07() && change.stated() instanceof Change.Remove remove && !(change instanceof Change.Placed placed && placed.place().hasSource()) ? remove.version() : null; }
+
+private static boolean isBlindEdit(Change change) {
     return change instanceof Change.Add
         || change instanceof Change.Patch
         || change instanceof Change.AsOf;
@@ -396,10 +400,9 @@ record QuotedLives(Step step) {
   private boolean couldApply(Version line, Cell cell) {
     return (isSince06() && lives().holdsChildren(cell) && cell.version() != null)
         ? line.isAfter(new ChildList.Cursor(step.valueOf(cell)).header().floor())
-        : isAboveFloor(line, cell);
-  }
+        : line.isAfter(Version.max(new SourceRules(step, cell).bar(), step.edition().isSince07() ? null : cell.owed())); }
 
-  private boolean isAboveFloor(Version version, Cell cell) {
+private boolean isAboveFloor(Version version, Cell cell) {
     return version.isAfter(Version.max(new SourceRules(step, cell).bar(), cell.owed()));
   }
 

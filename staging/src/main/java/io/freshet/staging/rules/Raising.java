@@ -176,15 +176,12 @@ final class Raising {
     return brought;
   }
 
-  /** Whether each version that a 404 has skipped has had a 404 of its own since. */
+  /** Whether each version that a 404 has skipped has been answered apart from it. */
   private boolean hasAnsweredAll(List<Write> writes) {
-    return Holds.owesLastValue(after)
-        && after.isWithdrawn()
-        && writes.stream()
-            .anyMatch(write ->
-                write.kind() == Kind.NOT_FOUND
-                    && write.version().equals(after.marks().passedOver()))
-        && writes.stream().noneMatch(Write::isDebt);
+    Version skipped = after.marks().passedOver();
+    if (skipped == null || !Holds.owesLastValue(after) || !after.isWithdrawn()) { return false; }
+    Write announced = new Write(Kind.ANNOUNCEMENT, lifeIn(after, decided), skipped);
+    return writes.stream().noneMatch(Write::isDebt) && order.unpassed(List.of(announced), writes).isEmpty();
   }
 
   private Cell withoutDebt(Cell cell) {
