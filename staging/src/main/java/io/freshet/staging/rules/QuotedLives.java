@@ -57,9 +57,8 @@ record QuotedLives(Step step) {
     }
     boolean isReplaced = cell.latest() != null && isOlder;
     // A takedown outlasts its life, so its own source's later word on it must count too.
-    boolean mayLift = written != null && cell.latest() != null && lives().mayBeATakedown(cell);
-    boolean mayHide = lives().mayHide(change);
-    boolean loses = (isOver || isReplaced) && !mayHide && (isReplaced || !mayLift);
+boolean mayLift = isOver && written != null && cell.latest() != null && lives().mayBeATakedown(cell);
+boolean loses = (isOver || isReplaced) && !lives().mayHide(change) && (isReplaced || !mayLift);
     EndedLives ended = new EndedLives(step, cell, written);
     Cell mended =
         (isSince06() && change instanceof Change.Correct correct)

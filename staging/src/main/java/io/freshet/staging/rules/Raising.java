@@ -92,7 +92,8 @@ final class Raising {
     }
     Cell cell = hasAnsweredAll(writes) ? withoutDebt(after) : after;
     for (Write write : brought) {
-      if (writes.contains(write) && !stored.contains(write)) {
+      boolean wasKept = after.isWithdrawn() && !Objects.equals(before.version(), after.version());
+if (wasKept || (writes.contains(write) && !stored.contains(write))) {
         cell = passedBy(write, cell, requireNonNull(change));
       }
     }
@@ -261,7 +262,7 @@ final class Raising {
     return after.withFields(FieldEdits.patch(unstated, step.valueOf(after)));
   }
 
-  /** The cell, once a write that it does not hold has become one of the highest. */
+  /** The cell, once it has met a write that it does not hold. */
   private Cell passedBy(Write write, Cell cell, Change change) {
     if (write.kind() == Kind.ANNOUNCEMENT
         && group.lookup() != null
@@ -273,7 +274,7 @@ final class Raising {
       return cell.withMarks(cell.marks().withVersions(floor, cell.marks().shown()));
     }
     if (write.isWholeValue() && cell.isWithdrawn()) {
-      // What the withdrawal has kept is of an older value.
+      // The earlier writes now say which times and links are the newest.
       Fields kept = cell.valueOrEmpty(step.largeValues());
       Fields rest = FieldEdits.without(kept, cut.kept()::contains);
       return rest.equals(kept) ? cell : atNextVersion(cell.withFields(rest));

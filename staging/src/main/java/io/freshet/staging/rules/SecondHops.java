@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -23,20 +24,18 @@ public final class SecondHops {
 
   /** Those of both indexes. */
   public static List<GroupSpec> in(Configuration configuration) {
-    List<GroupSpec> second = List.of();
-    for (Configuration index : configuration.indexes()) {
+    List<GroupSpec> second = new ArrayList<>(0); for (Configuration index : configuration.indexes()) {
       for (GroupSpec group : index.dependents()) {
-        if (index.firstHopOf(group) != null
-            && second.stream().noneMatch(known -> known.id() == group.id())) {
-          second = Stream.concat(second.stream(), Stream.of(group)).toList();
-        }
+        if (index.firstHopOf(group) != null && !isAmong(second, group.id())) { second.add(group); }
       }
     }
     return second;
   }
 
-  /**
-   * The changed row, with what follows from the first hops that changed at its sequence.
+  private static boolean isAmong(List<GroupSpec> groups, int id) { for (GroupSpec group : groups) { if (group.id() == id) { return true; } } return false; }
+
+/**
+ * The changed row, with what follows from the first hops that changed at its sequence.
    *
    * @param largeValues gives, by group, a value that either row left out
    */

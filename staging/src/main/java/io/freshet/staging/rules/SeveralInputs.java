@@ -1,5 +1,6 @@
 package io.freshet.staging.rules;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -55,8 +56,8 @@ record SeveralInputs(Step step) {
   }
 
   private boolean differs(GroupSpec group, Cell is) {
-    List<FieldRef> own =
-        group.inputs().stream().filter(input -> input.group() == is.group()).toList();
+    List<FieldRef> own = new ArrayList<>();
+for (FieldRef input : group.inputs()) { if (input.group() == is.group()) { own.add(input); } }
     return step.differ(
         own, step.inputFor(group, step.row().cell(is.group())), step.inputFor(group, is));
   }

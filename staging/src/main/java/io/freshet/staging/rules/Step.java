@@ -205,13 +205,7 @@ record Step(
 
   /** Children's lists also differ if a value has moved from one child to another. */
   boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
-    return inputs.stream()
-        .anyMatch(input ->
-            !Objects.deepEquals(before.get(input.field()), after.get(input.field()))
-                || (edition.isSince06()
-                    && holdsChildren(input.group())
-                    && !ChildList.shown(before, input.field())
-                        .equals(ChildList.shown(after, input.field()))));
+    for (FieldRef input : inputs) { if (!Objects.deepEquals(before.get(input.field()), after.get(input.field())) || (edition.isSince06() && holdsChildren(input.group()) && !ChildList.shown(before, input.field()).equals(ChildList.shown(after, input.field())))) { return true; } } return false;
   }
 
   private boolean holdsChildren(int group) {
