@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The rules for a row that its source no longer has. Nothing that was inferred reveals an item, and
  * a ban outlasts its parent's row.
  */
-record Absences(Step step, Cell cell) {
+public record Absences(Step step, Cell cell) {
   Decision markSeen(Change.Seen seen) {
     Version latest = cell.latest();
     if (latest == null) {
@@ -85,7 +85,7 @@ record Absences(Step step, Cell cell) {
   }
 
   /** Whether a row that is missing at this version may have been a takedown that was never read. */
-  boolean skipsUnread(Version absentAt) {
+  public boolean skipsUnread(Version absentAt) {
     return new SourceRules(step, cell).notesUnread() && cell.owesBelow(absentAt);
   }
 
@@ -291,7 +291,7 @@ record Absences(Step step, Cell cell) {
   }
 
   /** The version of its source's last value, if a later 404 has only passed it; else null. */
-  @Nullable Version lastValueBeforeNotFound() {
+  public @Nullable Version lastValueBeforeNotFound() {
     return wasNotFound() ? lastValue() : null;
   }
 

@@ -33,7 +33,7 @@ public final class ChildRows {
         : null;
   }
 
-  static Decision decide(Step ofItems, GroupSpec group, Change change) {
+  public static Decision decide(Step ofItems, GroupSpec group, Change change) {
     Step step = ofItems.under(ofItems.configuration().ofChildRows(group));
     Cell before = step.row().cell(group.id());
     if (change instanceof Change.FormerItems former) {

@@ -69,14 +69,14 @@ public final class ChildRules {
   private boolean hasLost;
   private @Nullable String contested;
 
-  ChildRules(Step step, GroupSpec group) {
+  public ChildRules(Step step, GroupSpec group) {
     this(step, group, step.row().cell(group.id()));
   }
 
   /**
    * @param cell what the change starts from, in place of the row's
    */
-  ChildRules(Step step, GroupSpec group, Cell cell) {
+  public ChildRules(Step step, GroupSpec group, Cell cell) {
     this.step = step;
     this.group = group;
     this.cell = cell;
@@ -101,7 +101,7 @@ public final class ChildRules {
     return child.state() == Child.State.OWED ? group.hasHideWhen() : group.hides(child.fields());
   }
 
-  Decision decide(Change change) {
+  public Decision decide(Change change) {
     Version deletedAt = step.row().deletedAt();
     if (deletedAt != null
         && !new Tombstones(step).takesWrites(group)

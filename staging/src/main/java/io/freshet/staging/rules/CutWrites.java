@@ -141,8 +141,11 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
   /** Release 0.6.0 noted the life of a late value beside the cell's. */
   private static @Nullable Life lifeOfRemnant(Cell remnant, @Nullable Life otherwise) {
     // A later life's announcement or 404 has given the cell that life, and has left the value.
-boolean isCellsOwn = remnant.owed() == null && requireNonNull(remnant.marks().remnantOf()).equals(remnant.statedVersion());
-Life life = isCellsOwn ? otherwise : null; for (LastWrite write : remnant.marks().lineage().ended()) {
+    boolean isCellsOwn =
+        remnant.owed() == null
+            && requireNonNull(remnant.marks().remnantOf()).equals(remnant.statedVersion());
+    Life life = isCellsOwn ? otherwise : null;
+    for (LastWrite write : remnant.marks().lineage().ended()) {
       life = write.version().equals(remnant.marks().remnantOf()) ? write.life() : life;
     }
     return Life.isNamed(life) ? life : null;

@@ -13,15 +13,15 @@ import io.freshet.staging.rules.WriteRules.Decision;
  * How a derived or linked group is served depends on whether its input is owed or withdrawn. Search
  * replicas follow a row by its changed cells, so it counts as changed whenever that does.
  */
-final class Dependents {
+public final class Dependents {
   private Dependents() {}
 
   /** The decision, with all that it means for derived and linked groups. */
-  static Decision all(Step step, Change change, Decision decided) {
+  public static Decision all(Step step, Change change, Decision decided) {
     return all(step, change.group(), Parents.isParent(change.id()), decided);
   }
 
-  static Decision all(Step step, int group, boolean isParent, Decision decided) {
+  public static Decision all(Step step, int group, boolean isParent, Decision decided) {
     Decision decision = following(step, group, decided);
     return new Models(step)
         .following(isParent ? decision : new SeveralInputs(step).following(decision));

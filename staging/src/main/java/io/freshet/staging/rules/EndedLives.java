@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param written the life in which the cell's versions count; null if it is not known
  */
-record EndedLives(Step step, Cell cell, @Nullable Life written) {
+public record EndedLives(Step step, Cell cell, @Nullable Life written) {
   /** A harmless write is remembered only so that a late copy of what it lifted loses. */
   private static final int MOST_HARMLESS = 8;
 

@@ -85,7 +85,7 @@ public final class Hiding {
   }
 
   /** Those of {@link #outlasting} that are no inputs of a derived group. */
-  static Set<Integer> boundsAndLinks(Step step, GroupSpec group) {
+  public static Set<Integer> boundsAndLinks(Step step, GroupSpec group) {
     return outlasting(step, group, other -> other.link() != null);
   }
 

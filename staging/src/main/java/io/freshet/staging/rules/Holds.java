@@ -36,7 +36,7 @@ public final class Holds {
   }
 
   /** Whether the cell's row went before an announced version of it was read. */
-  static boolean owesLastValue(Cell cell) {
+  public static boolean owesLastValue(Cell cell) {
     return stampOf(cell) == 1;
   }
 

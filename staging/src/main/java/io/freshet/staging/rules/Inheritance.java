@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A database's insert may be ahead too: of a delete in another partition, or in a dead letter.
  * There {@link Places} says when the delete has come.
  */
-record Inheritance(Step step) {
+public record Inheritance(Step step) {
   /** Keeps that memory in step with a change of the owner's group. */
   Decision after(Change change, Decision decision) {
     Row row = decision.row() != null ? decision.row() : step.row();
@@ -161,7 +161,7 @@ record Inheritance(Step step) {
         : withoutDependents(cell, row.with(new Tombstones(step).floor(cell)));
   }
 
-  Row withoutDependents(Cell cell, Row row) {
+  public Row withoutDependents(Cell cell, Row row) {
     Row ended = row;
     for (GroupSpec dependent : groups().filter(group -> group.dependsOn(cell.group())).toList()) {
       Cell next = row.cell(dependent.id());

@@ -10,6 +10,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.frozen.EarlierLinkRules;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -209,7 +210,7 @@ public record LinkRules(Edition edition) {
   }
 
   /** The group with the link has no version only where the link has gone with it. */
-  static Version linkVersion(Row row, GroupSpec linked) {
+  public static Version linkVersion(Row row, GroupSpec linked) {
     return requireNonNullElse(row.cell(requireNonNull(linked.link()).group()).version(), UNWRITTEN);
   }
 

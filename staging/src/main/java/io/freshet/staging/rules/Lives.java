@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * newer one ends the present item and starts the next. {@link QuotedLives} decides for the other
  * groups. Within one life the other rules decide.
  */
-record Lives(Step step) {
-  Decision decide(Change change) {
+public record Lives(Step step) {
+  public Decision decide(Change change) {
     GroupSpec group = step.configuration().group(change.group());
     if (group == null || change instanceof Change.RestoreCell) {
       return withinOneLife(change.lifeless());
@@ -53,7 +53,7 @@ record Lives(Step step) {
    * That of the item, or of the deleted one. A creation that named none took one just above its
    * predecessor's.
    */
-  @Nullable Life life() {
+  public @Nullable Life life() {
     return owner().life();
   }
 

@@ -14,9 +14,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each kind of change to its rules, once {@link Lives} has said which item it is for. */
-record OneLife(Step step) {
+public record OneLife(Step step) {
   /** Decides a change that another stands for, with all that follows from it. */
-  Decision decide(Change change) {
+  public Decision decide(Change change) {
     try {
       return Dependents.all(step, change, decideInPlace(change));
     } catch (InvalidInputException e) {

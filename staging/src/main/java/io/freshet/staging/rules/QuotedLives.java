@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * makes or lifts its own takedown. A newer one starts the group's versions again, and waits for its
  * item. A write that names none belongs to the life that its item has.
  */
-record QuotedLives(Step step) {
+public record QuotedLives(Step step) {
   Decision decide(Change change, @Nullable Life quoted) {
     Cell cell = step.row().cell(change.group());
     if (quoted == null) {
@@ -57,8 +57,9 @@ record QuotedLives(Step step) {
     }
     boolean isReplaced = cell.latest() != null && isOlder;
     // A takedown outlasts its life, so its own source's later word on it must count too.
-boolean mayLift = isOver && written != null && cell.latest() != null && lives().mayBeATakedown(cell);
-boolean loses = (isOver || isReplaced) && !lives().mayHide(change) && (isReplaced || !mayLift);
+    boolean mayLift =
+        isOver && written != null && cell.latest() != null && lives().mayBeATakedown(cell);
+    boolean loses = (isOver || isReplaced) && !lives().mayHide(change) && (isReplaced || !mayLift);
     EndedLives ended = new EndedLives(step, cell, written);
     Cell mended =
         (isSince06() && change instanceof Change.Correct correct)
@@ -263,7 +264,7 @@ boolean loses = (isOver || isReplaced) && !lives().mayHide(change) && (isReplace
   }
 
   /** Whether its refused version is an earlier life's value. A tombstone's was never shown. */
-  static boolean hasGoneBack(Cell cell) {
+  public static boolean hasGoneBack(Cell cell) {
     Version refused = cell.marks().lineage().refused();
     return refused != null && !refused.isAfter(cell.highestShown());
   }
@@ -309,9 +310,16 @@ boolean loses = (isOver || isReplaced) && !lives().mayHide(change) && (isReplace
                       (isSince06() && hasGoneBack(cell)) ? "written" : "answered \"deleted\""));
     }
     Version removal = versionOfRemoval(change);
-if (removal != null && !removal.isAfter(refused) && cell.version() == null && !hasGoneBack(cell)) { return lost(cell); }
-Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);
-if (decision.outcome() == Outcome.DELETED && decision.row() == null) { return refused(decision, cell, line != null ? line : removal); }
+    if (removal != null
+        && !removal.isAfter(refused)
+        && cell.version() == null
+        && !hasGoneBack(cell)) {
+      return lost(cell);
+    }
+    Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);
+    if (decision.outcome() == Outcome.DELETED && decision.row() == null) {
+      return refused(decision, cell, line != null ? line : removal);
+    }
     Row row = decision.row();
     if (isSince06()
         && row != null
@@ -386,10 +394,15 @@ if (decision.outcome() == Outcome.DELETED && decision.row() == null) { return re
   }
 
   /** The same for the delete of a group's row. One that is late has nothing to tell its sender. */
-private @Nullable Version versionOfRemoval(Change change) {
- return step.edition().isSince07() && change.stated() instanceof Change.Remove remove && !(change instanceof Change.Placed placed && placed.place().hasSource()) ? remove.version() : null; }
+  private @Nullable Version versionOfRemoval(Change change) {
+    return step.edition().isSince07()
+            && change.stated() instanceof Change.Remove remove
+            && !(change instanceof Change.Placed placed && placed.place().hasSource())
+        ? remove.version()
+        : null;
+  }
 
-private static boolean isBlindEdit(Change change) {
+  private static boolean isBlindEdit(Change change) {
     return change instanceof Change.Add
         || change instanceof Change.Patch
         || change instanceof Change.AsOf;
@@ -399,9 +412,13 @@ private static boolean isBlindEdit(Change change) {
   private boolean couldApply(Version line, Cell cell) {
     return (isSince06() && lives().holdsChildren(cell) && cell.version() != null)
         ? line.isAfter(new ChildList.Cursor(step.valueOf(cell)).header().floor())
-        : line.isAfter(Version.max(new SourceRules(step, cell).bar(), step.edition().isSince07() ? null : cell.owed())); }
+        : line.isAfter(
+            Version.max(
+                new SourceRules(step, cell).bar(),
+                step.edition().isSince07() ? null : cell.owed()));
+  }
 
-private boolean isAboveFloor(Version version, Cell cell) {
+  private boolean isAboveFloor(Version version, Cell cell) {
     return version.isAfter(Version.max(new SourceRules(step, cell).bar(), cell.owed()));
   }
 

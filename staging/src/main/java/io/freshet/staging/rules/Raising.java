@@ -93,7 +93,7 @@ final class Raising {
     Cell cell = hasAnsweredAll(writes) ? withoutDebt(after) : after;
     for (Write write : brought) {
       boolean wasKept = after.isWithdrawn() && !Objects.equals(before.version(), after.version());
-if (wasKept || (writes.contains(write) && !stored.contains(write))) {
+      if (wasKept || (writes.contains(write) && !stored.contains(write))) {
         cell = passedBy(write, cell, requireNonNull(change));
       }
     }
@@ -180,9 +180,12 @@ if (wasKept || (writes.contains(write) && !stored.contains(write))) {
   /** Whether each version that a 404 has skipped has been answered apart from it. */
   private boolean hasAnsweredAll(List<Write> writes) {
     Version skipped = after.marks().passedOver();
-    if (skipped == null || !Holds.owesLastValue(after) || !after.isWithdrawn()) { return false; }
+    if (skipped == null || !Holds.owesLastValue(after) || !after.isWithdrawn()) {
+      return false;
+    }
     Write announced = new Write(Kind.ANNOUNCEMENT, lifeIn(after, decided), skipped);
-    return writes.stream().noneMatch(Write::isDebt) && order.unpassed(List.of(announced), writes).isEmpty();
+    return writes.stream().noneMatch(Write::isDebt)
+        && order.unpassed(List.of(announced), writes).isEmpty();
   }
 
   private Cell withoutDebt(Cell cell) {

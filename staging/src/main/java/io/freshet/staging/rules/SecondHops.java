@@ -1,6 +1,5 @@
 package io.freshet.staging.rules;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -9,10 +8,10 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 
 /**
  * Keeps a group that is linked from a linked group in step with that first hop. Its parent is the
@@ -24,18 +23,28 @@ public final class SecondHops {
 
   /** Those of both indexes. */
   public static List<GroupSpec> in(Configuration configuration) {
-    List<GroupSpec> second = new ArrayList<>(0); for (Configuration index : configuration.indexes()) {
+    List<GroupSpec> second = new ArrayList<>(0);
+    for (Configuration index : configuration.indexes()) {
       for (GroupSpec group : index.dependents()) {
-        if (index.firstHopOf(group) != null && !isAmong(second, group.id())) { second.add(group); }
+        if (index.firstHopOf(group) != null && !isAmong(second, group.id())) {
+          second.add(group);
+        }
       }
     }
     return second;
   }
 
-  private static boolean isAmong(List<GroupSpec> groups, int id) { for (GroupSpec group : groups) { if (group.id() == id) { return true; } } return false; }
+  private static boolean isAmong(List<GroupSpec> groups, int id) {
+    for (GroupSpec group : groups) {
+      if (group.id() == id) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/**
- * The changed row, with what follows from the first hops that changed at its sequence.
+  /**
+   * The changed row, with what follows from the first hops that changed at its sequence.
    *
    * @param largeValues gives, by group, a value that either row left out
    */

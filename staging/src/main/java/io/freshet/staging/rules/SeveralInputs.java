@@ -1,6 +1,5 @@
 package io.freshet.staging.rules;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -9,6 +8,7 @@ import io.freshet.model.Version;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.WriteRules.Decision;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -57,7 +57,11 @@ record SeveralInputs(Step step) {
 
   private boolean differs(GroupSpec group, Cell is) {
     List<FieldRef> own = new ArrayList<>();
-for (FieldRef input : group.inputs()) { if (input.group() == is.group()) { own.add(input); } }
+    for (FieldRef input : group.inputs()) {
+      if (input.group() == is.group()) {
+        own.add(input);
+      }
+    }
     return step.differ(
         own, step.inputFor(group, step.row().cell(is.group())), step.inputFor(group, is));
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * same unless a value was replaced without a higher version. It is then served at one with a
  * further part, so that no read goes back.
  */
-record SourceRules(Step step, Cell cell) {
+public record SourceRules(Step step, Cell cell) {
   /** A served version grows no longer, so that a link can still join two. */
   private static final int MOST_SERVED_PARTS = 7;
 
@@ -185,7 +185,7 @@ record SourceRules(Step step, Cell cell) {
   }
 
   /** The cell with a new value, served at the source's version if no read would then go back. */
-  Cell valued(
+  public Cell valued(
       Version version,
       @Nullable Fields fields,
       @Nullable Version owed,
@@ -293,7 +293,7 @@ record SourceRules(Step step, Cell cell) {
   }
 
   /** Whether a lookup that finds the row gone could cost a takedown that was announced before. */
-  boolean notesUnread() {
+  public boolean notesUnread() {
     GroupSpec group = step.groupOf(cell);
     return step.edition().isSince06()
         && group.lookup() != null

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param byTable whether its sender had a PostgreSQL source fill the group, as this shard may no
  *     longer have
  */
-record Step(
+public record Step(
     Configuration configuration,
     Row row,
     IntFunction<Fields> largeValues,
@@ -61,7 +61,7 @@ record Step(
   }
 
   /** The same step, on a row that it has begun to change. */
-  Step on(Row changed) {
+  public Step on(Row changed) {
     return new Step(
         configuration,
         changed,
@@ -95,7 +95,7 @@ record Step(
         configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, event, byTable);
   }
 
-  Step asBulkWork(boolean is) {
+  public Step asBulkWork(boolean is) {
     return new Step(
         configuration, row, largeValues, bulk, is, sequence, edition, sender, place, byTable);
   }
@@ -119,7 +119,7 @@ record Step(
     return new LinkRules(edition);
   }
 
-  GroupSpec groupOf(Cell cell) {
+  public GroupSpec groupOf(Cell cell) {
     return requireNonNull(configuration.group(cell.group()));
   }
 
@@ -135,7 +135,7 @@ record Step(
   }
 
   /** Puts a new value in the row, with all that follows from it. */
-  Decision store(Cell after) {
+  public Decision store(Cell after) {
     String misfit = misfit(after);
     if (misfit != null) {
       return Decision.invalid(misfit);
@@ -149,7 +149,7 @@ record Step(
   }
 
   /** Makes every group owed that is derived from, or linked by, what a cell changes in this row. */
-  Row withDependentsOwed(Row stored, Cell after) {
+  public Row withDependentsOwed(Row stored, Cell after) {
     Row changed = stored;
     for (GroupSpec group : configuration.dependents()) {
       changed = withDerivedOwed(changed, group, after);
@@ -205,7 +205,16 @@ record Step(
 
   /** Children's lists also differ if a value has moved from one child to another. */
   boolean differ(List<FieldRef> inputs, Fields before, Fields after) {
-    for (FieldRef input : inputs) { if (!Objects.deepEquals(before.get(input.field()), after.get(input.field())) || (edition.isSince06() && holdsChildren(input.group()) && !ChildList.shown(before, input.field()).equals(ChildList.shown(after, input.field())))) { return true; } } return false;
+    for (FieldRef input : inputs) {
+      if (!Objects.deepEquals(before.get(input.field()), after.get(input.field()))
+          || (edition.isSince06()
+              && holdsChildren(input.group())
+              && !ChildList.shown(before, input.field())
+                  .equals(ChildList.shown(after, input.field())))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean holdsChildren(int group) {
@@ -269,7 +278,7 @@ record Step(
         : valueOf(input);
   }
 
-  Fields valueOf(Cell cell) {
+  public Fields valueOf(Cell cell) {
     return asConfigured(cell.group(), cell.valueOrEmpty(largeValues));
   }
 
@@ -278,7 +287,7 @@ record Step(
    *
    * @throws InvalidInputException if it does not fit this one
    */
-  Fields asSent(int groupId, Fields value) {
+  public Fields asSent(int groupId, Fields value) {
     GroupSpec group = requireNonNull(configuration.group(groupId));
     String misfit =
         isSince04() && configuration.isReshaped(group) ? Conversions.misfit(group, value) : null;
@@ -349,7 +358,7 @@ record Step(
     return new Decision(outcome, version, row.with(cell), List.of(cell), null, null);
   }
 
-  Decision changed(Outcome outcome, Version version, Row changed) {
+  public Decision changed(Outcome outcome, Version version, Row changed) {
     return new Decision(
         outcome, version, changed, changed.cellsChangedAfter(sequence - 1), null, null);
   }

@@ -28,7 +28,7 @@ public final class TableRows {
     return debt.part(MARKED_PART) >= ASKED;
   }
 
-  static Decision owing(Step step, Change change, Decision decision) {
+  public static Decision owing(Step step, Change change, Decision decision) {
     Row decided = decision.row();
     if (decided == null
         || decided.isDeleted()

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * What the versions of the PostgreSQL connector look like. Release 0.6.0 lowered any that did so.
  * {@link FormerTables} only takes that for a reason to doubt.
  */
-record TableVersions(Step step, GroupSpec group) {
+public record TableVersions(Step step, GroupSpec group) {
   /** PostgreSQL's log begins with its second segment, and no segment is smaller than this. */
   private static final long FIRST_POSITION = 1 << 20;
 
   private static final String POSTGRES = "postgres";
 
   /** Whether the change would lose to a version that may be a former table's. */
-  boolean mayBeLeftByTable(Change change, Version sent) {
+  public boolean mayBeLeftByTable(Change change, Version sent) {
     Version held = VersionUnits.highestIn(step, group);
     return isOfTheConnector(held)
         && !sent.isAfter(held)
@@ -29,7 +29,7 @@ record TableVersions(Step step, GroupSpec group) {
   }
 
   /** Why an import's row must not replace the table's value; null for any other change. */
-  @Nullable String whyUnordered(Change change, Version sent) {
+  public @Nullable String whyUnordered(Change change, Version sent) {
     Version held = VersionUnits.highestIn(step, group);
     return step.bulk() && !isOfAnEvent(change) && isOfTheConnector(held) && !sent.isAfter(held)
         ? "the stored version %s is from a PostgreSQL source, so nothing shows that this row is newer; write it live, or at a higher version"
@@ -38,7 +38,7 @@ record TableVersions(Step step, GroupSpec group) {
   }
 
   /** The row, in which the connector's versions count as the lowest. */
-  Row withLoweredVersions(Change change) {
+  public Row withLoweredVersions(Change change) {
     Recount recount = new Recount(step, group, TableVersions::lowered);
     return (group.many() && !change.id().isApart()) ? recount.rowWithChildren() : recount.row();
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * every cell, so that whoever follows a row by its changed cells keeps nothing of the old item,
  * even if it misses one step.
  */
-record Tombstones(Step step) {
+public record Tombstones(Step step) {
   /**
    * Whether a group's value outlives its item. Copies and derived values are made anew. A source's
    * children stay until it deletes them, as its table's rows do.
@@ -34,7 +34,7 @@ record Tombstones(Step step) {
   }
 
   /** Whether a tombstone takes the group's writes, for the sake of a takedown. */
-  boolean takesWrites(@Nullable GroupSpec group) {
+  public boolean takesWrites(@Nullable GroupSpec group) {
     return outlives(group)
         || (step.isSince04()
             && group != null
@@ -55,7 +55,7 @@ record Tombstones(Step step) {
     return removed != null && isStated(removed);
   }
 
-  boolean isStated(GroupSpec group) {
+  public boolean isStated(GroupSpec group) {
     return group.id() != step.configuration().owner()
         && group.derive() == null
         && group.link() == null;
@@ -104,7 +104,7 @@ record Tombstones(Step step) {
   }
 
   /** Above a version, and below any other that its source can give. */
-  static Version justAbove(Version version) {
+  public static Version justAbove(Version version) {
     int further = VersionJson.MAX_SOURCE_PARTS;
     return version.withPart(further, version.part(further) + 1);
   }

@@ -17,20 +17,20 @@ import org.jspecify.annotations.Nullable;
  * Keeps the other rules from comparing times in two units. A write that would make them do so is
  * refused. Once an operator has stated a group's unit, each cell is converted at its next change.
  */
-record VersionUnits(Step step, GroupSpec group) {
+public record VersionUnits(Step step, GroupSpec group) {
   /** The same, on a row whose cell counts as the group does. */
-  VersionUnits counting() {
+  public VersionUnits counting() {
     return group.isConverted()
         ? new VersionUnits(step.on(new Recount(step, group, group::counted).row()), group)
         : this;
   }
 
-  Change counted(Change change) {
+  public Change counted(Change change) {
     return group.isConverted() ? converted(change) : change;
   }
 
   /** Null unless the change names a life in another unit than its item's. */
-  @Nullable Decision refusalOfLife(Change change) {
+  public @Nullable Decision refusalOfLife(Change change) {
     Life named = change.life();
     Life life = named == null ? null : step.row().cell(step.configuration().owner()).namedLife();
     return named != null && life != null && VersionUnit.mixedIn(named.start(), life.start()) != null
@@ -42,7 +42,7 @@ record VersionUnits(Step step, GroupSpec group) {
   }
 
   /** The decision, or a refusal if it has compared versions in two units. */
-  Decision unlessMixed(Change change, Decision decision) {
+  public Decision unlessMixed(Change change, Decision decision) {
     if (!(change.stated() instanceof Change.Versioned sent)
         || sent instanceof Change.Withhold
         || group.derive() != null) {

@@ -12,6 +12,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.frozen.RulesUpTo06;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +127,7 @@ public final class WriteRules {
   }
 
   /** The entry is committed, so a throw would stop every replica at every start. */
-  static Decision refusal(InvalidInputException cause) {
+  public static Decision refusal(InvalidInputException cause) {
     return Decision.invalid(requireNonNull(cause.getMessage()));
   }
 

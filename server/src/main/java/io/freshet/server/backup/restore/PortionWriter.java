@@ -57,6 +57,12 @@ public record PortionWriter(Backend backend, long version) implements Portion.Si
     if (portion.block() != null) {
       changes.addAll(BlockReader.read(configuration, Block.expand(portion.block()), refusals::add));
     }
+    if (!backend.environment().level().isSince07()
+        && changes.stream().anyMatch(PortionWriter::hasMarksOf07)) {
+      throw new Refusal(
+          ErrorCode.CONFLICT,
+          "this backup was taken from release 0.7.0 or later; run `freshet upgrade finish` before you restore it");
+    }
     ChangeReader reader = ChangeReader.forBackup(configuration);
     for (byte[] line : requireNonNullElse(portion.lines(), List.<byte[]>of())) {
       byte[] text = requireNonNullElse(line, new byte[0]);
@@ -82,6 +88,11 @@ public record PortionWriter(Backend backend, long version) implements Portion.Si
   }
 
   /** No row of a restore that has ended, or has been replaced, may come in. */
+  private static boolean hasMarksOf07(Change change) {
+    return change instanceof Change.RestoreCell saved
+        && (saved.cell().marks().takenOver() || !saved.cell().marks().earlier().isEmpty());
+  }
+
   private Configuration loading() throws InterruptedException {
     Configuration known = backend.configuration();
     Configuration present = isLoading(known) ? known : Task.await(backend.admin().configuration());

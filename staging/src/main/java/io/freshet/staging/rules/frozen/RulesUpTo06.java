@@ -1,10 +1,20 @@
-package io.freshet.staging.rules;
+package io.freshet.staging.rules.frozen;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Outcome;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.ChildRows;
+import io.freshet.staging.rules.ChildRules;
+import io.freshet.staging.rules.Dependents;
+import io.freshet.staging.rules.Lives;
+import io.freshet.staging.rules.OneLife;
+import io.freshet.staging.rules.Step;
+import io.freshet.staging.rules.TableRows;
+import io.freshet.staging.rules.TableVersions;
+import io.freshet.staging.rules.VersionUnits;
+import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.function.Function;
 
@@ -12,8 +22,8 @@ import java.util.function.Function;
  * How the editions up to that of release 0.6.0 put the rules together. Their logs and a cluster
  * that still has such a node need the very same rows, so nothing here may change.
  */
-record RulesUpTo06(Step step) {
-  Decision decide(Change change) {
+public record RulesUpTo06(Step step) {
+  public Decision decide(Change change) {
     GroupSpec group = step.configuration().group(change.group());
     return group == null || !step.edition().isSince06()
         ? decideInOneUnit(change)
@@ -21,7 +31,7 @@ record RulesUpTo06(Step step) {
   }
 
   /** A remnant that release 0.6.0 has left loses its harmless links so under every later one. */
-  Decision afterReadingParent(int groupWithLink) {
+  public Decision afterReadingParent(int groupWithLink) {
     Cell cell = step.row().cell(groupWithLink);
     GroupSpec group = step.configuration().group(cell.group());
     return step.edition().isSince06() && group != null && (cell.isRemnant() || group.many())

@@ -1,4 +1,4 @@
-package io.freshet.staging.rules;
+package io.freshet.staging.rules.frozen;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
@@ -11,6 +11,8 @@ import io.freshet.model.Fields;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
+import io.freshet.staging.rules.FieldEdits;
+import io.freshet.staging.rules.Holds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.freshet.staging.rules;
+package io.freshet.staging.rules.frozen;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -13,6 +13,12 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.Absences;
+import io.freshet.staging.rules.Erasures;
+import io.freshet.staging.rules.Holds;
+import io.freshet.staging.rules.SourceRules;
+import io.freshet.staging.rules.Step;
+import io.freshet.staging.rules.Tombstones;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.function.Function;

@@ -1,4 +1,4 @@
-package io.freshet.staging.rules;
+package io.freshet.staging.rules.frozen;
 
 import static io.freshet.staging.rules.LinkRules.linkVersion;
 import static java.util.Objects.requireNonNullElse;
@@ -8,16 +8,18 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.staging.rules.LinkRules;
 import org.jspecify.annotations.Nullable;
 
 /**
  * {@link LinkRules} as they were up to release 0.3.0, for the entries of those releases. A cell
  * keeps its old value while it is owed, and only an answer pays a debt.
  */
-final class EarlierLinkRules {
+public final class EarlierLinkRules {
   private EarlierLinkRules() {}
 
-  static Cell relinked(Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
+  public static Cell relinked(
+      Row row, GroupSpec linked, boolean hasParent, boolean bulk, long sequence) {
     Cell cell = row.cell(linked.id());
     Version version = above(cell, linkVersion(row, linked).append(Version.of(0)));
     boolean asBulk = bulk && (cell.owed() == null || cell.bulk());
@@ -26,13 +28,13 @@ final class EarlierLinkRules {
         : new Cell(cell.group(), sequence, version, null, false, 0, Fields.EMPTY);
   }
 
-  static @Nullable Cell answered(Row row, GroupSpec linked, Row parent, long sequence) {
+  public static @Nullable Cell answered(Row row, GroupSpec linked, Row parent, long sequence) {
     return parent.cell(linked.id()).owed() == null
         ? inherited(row, linked, parent, sequence)
         : null;
   }
 
-  static Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
+  public static Cell spread(Row row, GroupSpec linked, Row parent, long sequence) {
     Cell cell = row.cell(linked.id());
     Version owed = cell.owed();
     Version parentOwes = parent.cell(linked.id()).owed();
