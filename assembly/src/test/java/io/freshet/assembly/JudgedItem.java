@@ -167,7 +167,7 @@ final class JudgedItem {
     return rows.getOrDefault(id, Row.EMPTY);
   }
 
-  private static Fields leftOut(int group) {
+  static Fields leftOut(int group) {
     throw new AssertionError("the rows are whole, also in group " + group);
   }
 }
