@@ -99,9 +99,13 @@ class AnyLinesTest {
     }
   }
 
+  private static Fields leftOut(int group) {
+    throw new AssertionError("the row is whole, also in group " + group);
+  }
+
   private WriteRules rules() {
     return new WriteRules(
-        configuration, row, JudgedItem::leftOut, false, row.sequence() + 1, edition);
+        configuration, row, AnyLinesTest::leftOut, false, row.sequence() + 1, edition);
   }
 
   private void write(Change change) {
@@ -122,12 +126,12 @@ class AnyLinesTest {
   private void erase() {
     story.add("erasure");
     row =
-        new Erasures(configuration, row, JudgedItem::leftOut, row.sequence() + 1, edition, true)
+        new Erasures(configuration, row, AnyLinesTest::leftOut, row.sequence() + 1, edition, true)
             .erased(ID);
   }
 
   private void readParent(GroupSpec linked) {
-    ItemId parent = Parents.of(row, linked, JudgedItem::leftOut);
+    ItemId parent = Parents.of(row, linked, AnyLinesTest::leftOut);
     Cell cell = row.cell(linked.id());
     if (parent == null || !LinkRules.isUnread(cell)) {
       return;
@@ -138,10 +142,10 @@ class AnyLinesTest {
     Row stored = Row.EMPTY.with(new Cell(linked.id(), 1, Version.of(1), null, false, 0, value));
     Cell copy =
         new LinkRules(edition)
-            .answered(row, JudgedItem::leftOut, linked, cell.owed(), stored, row.sequence() + 1);
+            .answered(row, AnyLinesTest::leftOut, linked, cell.owed(), stored, row.sequence() + 1);
     row =
         SecondHops.following(
-            SecondHops.in(configuration), row, row.with(copy), JudgedItem::leftOut, false);
+            SecondHops.in(configuration), row, row.with(copy), AnyLinesTest::leftOut, false);
     keep(rules().afterReadingParent(configuration.inputsOf(linked).getLast().group()));
   }
 
@@ -166,7 +170,7 @@ class AnyLinesTest {
       seen.replaceAll((_, cell) -> cell.withFields(null));
     }
     for (GroupSpec group : configuration.groups()) {
-      if (group.link() != null && Parents.of(row, group, JudgedItem::leftOut) != null) {
+      if (group.link() != null && Parents.of(row, group, AnyLinesTest::leftOut) != null) {
         assertThat(row.cell(group.id()).latest()).as("%s is read", group.name()).isNotNull();
       }
       Cell is = record.row().cell(group.id());

@@ -167,7 +167,7 @@ final class JudgedItem {
     return rows.getOrDefault(id, Row.EMPTY);
   }
 
-  static Fields leftOut(int group) {
+  private static Fields leftOut(int group) {
     throw new AssertionError("the rows are whole, also in group " + group);
   }
 }

@@ -123,19 +123,34 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
       Life written = lifeOfRemnant(cell, life);
       writes.addAll(
           group.many()
-              ? children(written, ChildList.read(cell.valueOrEmpty(step.largeValues())), null)
+              ? children(written, ChildList.read(cell.valueOrEmpty(step.largeValues())), last)
               : List.of(valueIn(cell, written, requireNonNull(last))));
       writes.addAll(cell.hasLeftDebt() ? debtsIn(cell, life) : List.of());
     } else if (!group.many() && (cell.version() == null || cell.isWithdrawn())) {
-      if (last == null && step.configuration().group(group.id()) != null) {
-        last = new Absences(step, cell).lastValueBeforeNotFound();
-      }
-      last = last != null ? last : cell.statedVersion();
+      last = last != null ? last : lastValueIn(cell);
       if (last != null) {
         writes.add(value(life, last, Fields.EMPTY));
       }
     }
     return writes;
+  }
+
+  /** The version of the last value of a floor or a withdrawn cell; null if it may have had none. */
+  private @Nullable Version lastValueIn(Cell cell) {
+    if (cell.marks().absentAt() == null) {
+      return cell.statedVersion();
+    }
+    Version noted =
+        step.configuration().group(group.id()) == null
+            ? null
+            : new Absences(step, cell).lastValueBeforeNotFound();
+    if (noted != null && noted.isAfter(Version.of(0))) {
+      return noted;
+    }
+    // Where nothing was noted, no late value may lift what the cell has kept.
+    return cut(cell.valueOrEmpty(step.largeValues())).equals(Fields.EMPTY)
+        ? null
+        : cell.statedVersion();
   }
 
   /** Release 0.6.0 noted the life of a late value beside the cell's. */

@@ -272,7 +272,12 @@ public record SourceRules(Step step, Cell cell) {
     Version stated = new Fetches(step, cell).hasOpenFloor() ? cell.marks().streamed() : bar();
     Version known = Version.max(stated, cell.owed());
     if (version.isAfter(known)) {
-      return step.owe(passingOver(cell.owed()).withOwed(version));
+      boolean awaitsLastValue =
+          step.edition().isSince07()
+              && Holds.owesLastValue(cell)
+              && cell.marks().passedOver() != null;
+      return step.owe(
+          passingOver(awaitsLastValue ? cell.marks().passedOver() : cell.owed()).withOwed(version));
     }
     Decision late = new Absences(step, cell).oweLastValue(version);
     if (late != null) {
