@@ -45,6 +45,9 @@ public final class Comparer implements Running {
   private static final Duration QUERY_PATIENCE = Duration.ofMinutes(1);
   private static final Duration LONGEST_REST = Duration.ofMinutes(1);
 
+  /** A pass that takes longer is logged. */
+  private static final Duration LONG_PASS = Duration.ofSeconds(10);
+
   /** The rest of the limit is for the pass itself, and for Kafka Connect to commit an offset. */
   private static final int PASSES_IN_A_LIMIT = 3;
 
@@ -288,7 +291,11 @@ public final class Comparer implements Running {
                 contradictions,
                 repeated);
         boolean isPassed = pass.begin(endsAGap, isSecond);
+        Stopwatch watch = Stopwatch.createStarted();
         T result = step.on(pass, contradictions);
+        if (watch.elapsed().compareTo(LONG_PASS) > 0) {
+          LOG.info("source {} has compared the {} of {} rows in {}", subject.source(), name, pass.tally.compared, watch);
+        }
         report(name, pass.tally);
         if (!endsAGap || isPassed || pass.tally.excused == 0) {
           return result;

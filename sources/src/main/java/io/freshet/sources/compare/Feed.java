@@ -57,7 +57,7 @@ public interface Feed extends AutoCloseable {
       throws SQLException, IOException, InterruptedException;
 
   /**
-   * Reads rows as it reads events, and gives one reading for each.
+   * Reads rows as it reads events, and gives one reading for each. Any thread may call it.
    *
    * @param schemas by column, as Kafka Connect writes them
    */

@@ -1,5 +1,11 @@
 package io.freshet.sources.compare;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Future;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -32,8 +38,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One reading of a source's tables, or of a part of them, on one connection and one thread. */
+/** One reading of a source's tables, or of a part of them, on one connection. */
 final class Pass {
+  /** A comparison leaves most of the node's cores to changes and searches. */
+  private static final int PAGES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+
   private static final int CELLS_A_PAGE = 10_000;
   private static final int ROWLESS_AT_ONCE = 1000;
   private static final int MOST_REPEATED = 100_000;
@@ -45,6 +54,13 @@ final class Pass {
    */
   record Cursor(String table, List<String> after) {
     static final Cursor START = new Cursor("", List.of());
+  }
+
+  /** A page's rows, once they were held against staging. */
+  private record Held(List<TableRow> all, List<TableRow> differing) {}
+
+  private interface Visitor {
+    void visit(ItemId id) throws IOException;
   }
 
   final Tally tally = new Tally();
@@ -112,19 +128,14 @@ final class Pass {
     passing.awaitServer();
     try (IdSet seen = new IdSet(context.scratch().get())) {
       Set<ItemId> repeatedNow = new HashSet<>();
-      for (Table table : tables.values()) {
-        for (List<String> last = List.of(); last != null; ) {
-          Table.Page page = table.after(last, subject.hidingFields());
-          for (TableRow row : page.rows()) {
-            if (row.item() != null && !seen.add(row.id()) && repeatedNow.size() < MOST_REPEATED) {
-              repeatedNow.add(row.id());
-              repeated.add(row.id());
+      Visitor noting =
+          id -> {
+            if (!seen.add(id) && repeatedNow.size() < MOST_REPEATED) {
+              repeatedNow.add(id);
+              repeated.add(id);
             }
-          }
-          compare(page.rows(), subject.hidingFields());
-          last = page.last();
-        }
-      }
+          };
+      var _ = compare(Cursor.START, Long.MAX_VALUE, subject.hidingFields(), noting);
       suspects.examine();
       seekRowless(seen, fence);
       suspects.settle();
@@ -141,20 +152,9 @@ final class Pass {
       throws SQLException, IOException, InterruptedException {
     requireColumnsOf(subject.allFields());
     passing.awaitServer();
-    for (Map.Entry<String, Table> table : tables.tailMap(from.table(), true).entrySet()) {
-      List<String> last = table.getKey().equals(from.table()) ? from.after() : List.of();
-      while (last != null) {
-        if (tally.compared >= rows) {
-          suspects.settle();
-          return new Cursor(table.getKey(), last);
-        }
-        Table.Page page = table.getValue().after(last, subject.allFields());
-        compare(page.rows(), subject.allFields());
-        last = page.last();
-      }
-    }
+    Cursor next = compare(from, rows, subject.allFields(), _ -> {});
     suspects.settle();
-    return null;
+    return next;
   }
 
   /** A column that has gone says nothing of a field, and must not empty it. */
@@ -177,20 +177,54 @@ final class Pass {
     }
   }
 
-  private void compare(List<TableRow> page, Set<Integer> fields)
+  /** It reads on while other threads hold the earlier pages against staging. */
+  private @Nullable Cursor compare(Cursor from, long rows, Set<Integer> fields, Visitor visitor)
       throws SQLException, IOException, InterruptedException {
-    List<TableRow> rows = new ArrayList<>();
-    for (TableRow row : page) {
+    ExecutorService threads = Executors.newFixedThreadPool(PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
+    Deque<Future<Held>> held = new ArrayDeque<>();
+    try {
+      Cursor next = from;
+      while (next != null && tally.compared < rows) {
+        Map.Entry<String, Table> table = tables.ceilingEntry(next.table());
+        if (table == null) {
+          next = null;
+          break;
+        }
+        Table.Page page = table.getValue().after(table.getKey().equals(next.table()) ? next.after() : List.of(), fields);
+        tally.compared += page.size();
+        held.add(threads.submit(() -> hold(page.rows().read(), fields)));
+        if (held.size() > PAGES_AT_ONCE) {
+          take(Task.await(held.remove()), visitor);
+        }
+        String following = tables.higherKey(table.getKey());
+        next = page.last() != null ? new Cursor(table.getKey(), page.last()) : following == null ? null : new Cursor(following, List.of());
+      }
+      while (!held.isEmpty()) {
+        take(Task.await(held.remove()), visitor);
+      }
+      return next;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private Held hold(List<TableRow> page, Set<Integer> fields) throws InterruptedException {
+    List<TableRow> rows = page.stream().filter(row -> row.item() != null).toList();
+    Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).toList());
+    return new Held(
+        page,
+        rows.stream().filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields)).toList());
+  }
+
+  private void take(Held page, Visitor visitor) throws SQLException, IOException, InterruptedException {
+    for (TableRow row : page.all()) {
       if (row.item() != null) {
-        rows.add(row);
+        visitor.visit(row.id());
       } else if (!row.flaw().isEmpty()) {
         tally.noteUnchecked("a row names no item: " + row.flaw());
       }
     }
-    tally.compared += page.size();
-    Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).toList());
-    rows.removeIf(row -> !differences.differs(row, requireNonNull(stored.get(row.id())), fields));
-    suspects.add(rows);
+    suspects.add(page.differing());
   }
 
   /**

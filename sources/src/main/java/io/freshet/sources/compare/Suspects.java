@@ -40,7 +40,8 @@ final class Suspects {
 
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 32;
   private static final int BYTES_OF_ONE = 300;
-  private static final int WRITES_AT_ONCE = 500;
+  private static final int WRITES_AT_ONCE = 4000;
+  private static final long BYTES_AT_ONCE = 2 << 20;
 
   /** What any event of its row would change in a cell. A split or a mark changes none of it. */
   private record State(
@@ -142,10 +143,12 @@ final class Suspects {
     for (List<List<String>> keys : Iterables.partition(idsByKey.keySet(), table.keysAtOnce())) {
       List<TableRow> rows =
           table.withKeys(keys).stream().filter(row -> states.containsKey(row.item())).toList();
-      Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).toList());
+      // A cell that was never written differs from any row.
+      State unwritten = stateOf(Row.EMPTY);
+      Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).filter(id -> !unwritten.equals(states.get(id))).toList());
       for (TableRow row : rows) {
         Suspect suspect = new Suspect(row.id(), row, requireNonNull(states.get(row.id())));
-        if (stands(suspect, requireNonNull(stored.get(row.id())))) {
+        if (stands(suspect, stored.getOrDefault(row.id(), Row.EMPTY))) {
           suspects.add(suspect);
           bytes += BYTES_OF_ONE + (row.fields() == null ? 0 : row.fields().bytes().length);
         }
@@ -192,7 +195,8 @@ final class Suspects {
   }
 
   private void confirm(Batch batch) throws SQLException, InterruptedException {
-    for (List<Suspect> some : Lists.partition(batch.suspects(), WRITES_AT_ONCE)) {
+    long fitting = BYTES_AT_ONCE * batch.suspects().size() / batch.bytes();
+    for (List<Suspect> some : Lists.partition(batch.suspects(), Math.clamp(fitting, 1, WRITES_AT_ONCE))) {
       Map<ItemId, Row> stored = subject.read(some.stream().map(Suspect::id).toList());
       Map<ItemId, Repairs.Confirmed> confirmed = new LinkedHashMap<>();
       for (Suspect suspect : some) {

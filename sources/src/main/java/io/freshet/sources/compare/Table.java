@@ -39,7 +39,12 @@ final class Table {
   /**
    * @param last the key after which the next page begins; null if none follows
    */
-  record Page(List<TableRow> rows, @Nullable List<String> last) {}
+  record Page(Unread rows, int size, @Nullable List<String> last) {}
+
+  /** Rows that a query has given. Any thread may turn them into values. */
+  interface Unread {
+    List<TableRow> read() throws InterruptedException;
+  }
 
   final Feed.Captured captured;
 
@@ -146,16 +151,12 @@ final class Table {
     return has(name) ? required(name).spelling().likeness() : Likeness.EXACT;
   }
 
-  long charsRead() {
-    return charsRead;
-  }
-
   /**
    * The next rows in the order of their keys. Fields other than these are left empty.
    *
    * @param last empty for the first page
    */
-  Page after(List<String> last, Set<Integer> fields) throws SQLException, InterruptedException {
+  Page after(List<String> last, Set<Integer> fields) throws SQLException {
     List<String> parameters = new ArrayList<>();
     String condition =
         last.isEmpty()
@@ -163,14 +164,14 @@ final class Table {
             : above(last, parameters);
     int limit = pageRows;
     long before = charsRead;
-    List<TableRow> rows =
+    Page page =
         query(
             condition + " order by " + joined(order, this::quoted, ", ") + " limit " + limit,
             parameters,
             fields);
-    long fitting = (long) PAGE_CHARS * rows.size() / (charsRead - before + 1);
+    long fitting = (long) PAGE_CHARS * page.size() / (charsRead - before + 1);
     pageRows = Math.clamp(Math.min(fitting, 4L * limit), 1, MOST_PAGE_ROWS);
-    return new Page(rows, rows.size() < limit ? null : rows.getLast().key());
+    return page.size() < limit ? new Page(page.rows(), page.size(), null) : page;
   }
 
   /** MySQL uses no index to compare two rows of values. */
@@ -203,11 +204,11 @@ final class Table {
             + String.join(", ", Collections.nCopies(keys.size(), rowOf(Column::parameter)))
             + ")",
         keys.stream().flatMap(List::stream).toList(),
-        mapped.byField().keySet());
+        mapped.byField().keySet()).rows().read();
   }
 
-  private List<TableRow> query(String condition, List<String> parameters, Set<Integer> fields)
-      throws SQLException, InterruptedException {
+  private Page query(String condition, List<String> parameters, Set<Integer> fields)
+      throws SQLException {
     List<Column> read =
         Stream.of(
                 recordKey,
@@ -240,10 +241,14 @@ final class Table {
               return spell(row, read);
             },
             parameters.toArray(String[]::new));
-    List<Reading> readings = feed.read(captured, dialect, schemas, spelled);
-    return IntStream.range(0, keys.size())
-        .mapToObj(i -> TableRow.of(this, keys.get(i), readings.get(i)))
-        .toList();
+    Unread rows =
+        () -> {
+          List<Reading> readings = feed.read(captured, dialect, schemas, spelled);
+          return IntStream.range(0, keys.size())
+              .mapToObj(i -> TableRow.of(this, keys.get(i), readings.get(i)))
+              .toList();
+        };
+    return new Page(rows, keys.size(), keys.isEmpty() ? null : keys.getLast());
   }
 
   private Feed.Spelled spell(ResultSet result, List<Column> read) throws SQLException {
