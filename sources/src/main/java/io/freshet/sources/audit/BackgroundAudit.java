@@ -1,5 +1,8 @@
 package io.freshet.sources.audit;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+
 import io.freshet.control.Metadata;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
@@ -17,8 +20,10 @@ import org.slf4j.LoggerFactory;
 final class BackgroundAudit implements Running {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundAudit.class);
   private static final int SMALLEST_PAGE = 100;
-  private static final int LARGEST_PAGE = 1000;
+  private static final int LARGEST_PAGE = 5000;
   private static final int SECONDS_A_PAGE = 5;
+
+  private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(1);
 
   /** So an outage of the source skips few pages, and a page that it always refuses is passed. */
   private static final int TRIES_A_PAGE = 12;
@@ -28,6 +33,7 @@ final class BackgroundAudit implements Running {
   private final Stored<AuditProgress> stored;
   private final Task task;
   private int tries;
+  private boolean isStuck;
 
   BackgroundAudit(GroupSpec group, Check check, Metadata metadata, Activity activity) {
     this.group = group;
@@ -37,11 +43,15 @@ final class BackgroundAudit implements Running {
   }
 
   private void run() throws InterruptedException {
-    int rows = Math.clamp((long) SECONDS_A_PAGE * check.perSecond(), SMALLEST_PAGE, LARGEST_PAGE);
-    while (true) {
-      Thread.sleep(Duration.ofSeconds(rows).dividedBy(check.perSecond()));
+    for (Stopwatch page = Stopwatch.createStarted(); ; ) {
+      int perSecond = check.perSecond();
+      int rows = Math.clamp((long) SECONDS_A_PAGE * perSecond, SMALLEST_PAGE, LARGEST_PAGE);
+      Duration rest = Duration.ofSeconds(rows).dividedBy(perSecond).minus(page.elapsed());
+      Thread.sleep(Comparators.max(rest, isStuck ? AFTER_A_FAILURE : Duration.ZERO));
+      page.reset().start();
       AuditProgress before = Objects.requireNonNullElseGet(stored.get(), AuditProgress::fresh);
       AuditProgress after = step(before, rows);
+      isStuck = after.place().equals(before.place()) && after.passes() == before.passes();
       // A runner that has been replaced must not take its successor back.
       stored.update(now -> now == null || now.equals(before) ? after : now);
     }

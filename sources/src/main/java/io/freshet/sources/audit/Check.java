@@ -27,7 +27,7 @@ public interface Check extends Running {
   record Page(
       int compared, int unchecked, String problem, List<Missed> missed, @Nullable Place next) {}
 
-  /** How many values a second the background audit may ask for; 0 if it is switched off. */
+  /** How many values a second the background audit may ask for now; 0 if it is switched off. */
   int perSecond();
 
   /** How far it has come, if it runs by itself and not as a background audit. */

@@ -31,11 +31,11 @@ import java.util.concurrent.TimeoutException;
  * As {@link TableCheck}, for a child table. It compares all the children of an item at once: first
  * of the items that have some in staging, and then of those that have some in the table.
  */
-record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activity activity)
+record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activity activity, AuditRate rate)
     implements Check {
   @Override
   public int perSecond() {
-    return source.auditPerSecond;
+    return rate.perSecond();
   }
 
   @Override
@@ -45,6 +45,7 @@ record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activ
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
+      rate.follow(connection, table);
       if (!requireNonNull(table.childKey()).findsChildren()) {
         return new Page(0, 1, "no index finds an item's rows in " + table.name(), List.of(), null);
       }

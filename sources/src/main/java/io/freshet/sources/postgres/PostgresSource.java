@@ -44,6 +44,7 @@ public final class PostgresSource implements Source {
   final Database database;
   final String publication;
   final int auditPerSecond;
+  final boolean namesAuditRate;
   final int snapshotReaders;
 
   private final String name;
@@ -70,6 +71,7 @@ public final class PostgresSource implements Source {
         "snapshot_readers");
     database = new Database(block.get("url"), block);
     auditPerSecond = Settings.auditRate(block);
+    namesAuditRate = block.get("audit_per_second").isGiven();
     snapshotReaders = Settings.integer(block.get("snapshot_readers"), 1, 256, 8);
     managesPublication = !block.get("publication").isGiven();
     publication = Settings.text(block.get("publication"), Slots.sqlName(name));
@@ -170,7 +172,7 @@ public final class PostgresSource implements Source {
   public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
     return Optional.of(
         group.many()
-            ? new ChildCheck(this, context, group, activity)
+            ? new ChildCheck(this, context, group, activity, new AuditRate(this, context))
             : new TableCheck(this, context, group, activity));
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.sources.stream.Target;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -45,18 +47,20 @@ final class TableCheck implements Check {
   private final GroupSpec group;
   private final Activity activity;
   private final Slots slots;
+  private final AuditRate rate;
 
   TableCheck(PostgresSource source, Context context, GroupSpec group, Activity activity) {
     this.source = source;
     this.context = context;
     this.group = group;
     this.activity = activity;
+    rate = new AuditRate(source, context);
     slots = new Slots(context, activity.name());
   }
 
   @Override
   public int perSecond() {
-    return source.auditPerSecond;
+    return rate.perSecond();
   }
 
   @Override
@@ -65,6 +69,7 @@ final class TableCheck implements Check {
     try (Connection connection =
         source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
+      rate.follow(connection, table);
       TableReader reader = new TableReader(connection, table, epoch.snapshotVersion());
       List<ItemId> suspects = new ArrayList<>();
       Map<ItemId, Cell> cells;
@@ -200,13 +205,14 @@ final class TableCheck implements Check {
 
   /** A deleted item is left out: it stays deleted whatever the table holds. */
   private Map<ItemId, Cell> cells(Collection<ItemId> ids) throws InterruptedException {
-    Map<ItemId, CompletableFuture<Row>> reads = new LinkedHashMap<>();
-    ids.forEach(id -> reads.put(id, context.read(id, group.id())));
+    List<Target> targets = ids.stream().map(id -> new Target(id, group.id())).toList();
+    Map<Target, Row> rows =
+        Target.read(context, targets, cell -> cell.group() == group.id() ? cell : cell.withFields(null));
     Map<ItemId, Cell> cells = new LinkedHashMap<>();
-    for (Map.Entry<ItemId, CompletableFuture<Row>> read : reads.entrySet()) {
-      Row row = Task.await(read.getValue());
+    for (Target target : targets) {
+      Row row = requireNonNull(rows.get(target));
       if (!row.isDeleted()) {
-        cells.put(read.getKey(), row.cell(group.id()));
+        cells.put(target.id(), row.cell(group.id()));
       }
     }
     return cells;

@@ -106,8 +106,7 @@ final class ComparisonTrial {
         create table verdicts (id int primary key, state varchar(9), stamp bigint);
         create table stats (id int primary key, stamp bigint);
         create table lists (id int primary key);
-        create table tags (video int, list int, stamp bigint, primary key (video, list),
-          foreign key (list) references lists (id) on delete cascade);
+        create table tags (video int, list int, stamp bigint, primary key (video, list));
         insert into lists values (0), (1), (2), (3)
         """);
     for (int creator = 0; creator < CREATORS; creator++) {
@@ -211,10 +210,14 @@ final class ComparisonTrial {
             12,
             sql -> {
               if (isMySql) {
-                // The table of lists is not captured, and MariaDB logs no cascade.
+                // MariaDB logs no cascade, and this one is gone before any check can see it.
                 int list = random.nextInt(4);
                 database.execute(
-                    "delete from lists where id = %d; insert into lists values (%1$d)"
+                    """
+ alter table tags add constraint of_list foreign key (list) references lists (id) on delete cascade;
+ delete from lists where id = %d; insert into lists values (%1$d);
+ alter table tags drop foreign key of_list
+ """
                         .formatted(list));
                 ComparedServers.unlogged(CONNECTOR, database, "", sql);
               } else {

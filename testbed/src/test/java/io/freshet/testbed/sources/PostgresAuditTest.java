@@ -67,6 +67,17 @@ class PostgresAuditTest extends PostgresFixture {
   }
 
   @Test
+  void rateFollowsTheSizeOfTheTable() {
+    sql(ROWS);
+    // At 20 values a second, ten passes would take over five minutes.
+    sql("alter table videos set (autovacuum_enabled = off); update pg_class set reltuples = 9e8 where relname = 'videos'");
+    startStreaming();
+
+    Rig.eventually(() -> assertThat(progress().passes()).isGreaterThan(10));
+    assertThat(progress().repaired()).isZero();
+  }
+
+  @Test
   void changesThatAreOnTheirWayAreNotTakenForDamage() throws Exception {
     sql(ROWS);
     start(0);
