@@ -36,6 +36,11 @@ public final class Comparisons {
     context.gaps().add(gapOf(source, group, detail, why));
   }
 
+  /** A value that has no life may be right for its table, and yet be an earlier item's. */
+  static boolean ends(Gap gap) {
+    return gap.kind().isEndedBy(Proof.RELOAD) && gap.kind() != Doubt.LIFELESS_VALUES;
+  }
+
   static Gap gapOf(String source, int group, String detail, String why) {
     String reason = why + ". That ends by itself, once every row was compared with the database";
     return Gap.of(Doubt.UNCOMPARED, source, group, detail, reason);

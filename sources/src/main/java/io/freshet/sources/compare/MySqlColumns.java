@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** The columns of a table of MySQL's or MariaDB's, as one connector sends them. */
-record MySqlColumns(ConnectorSettings connector) {
+record MySqlColumns(ConnectorSettings connector, TableName table) {
   private static final String COLUMNS =
       """
       select column_name, data_type, column_type, numeric_precision, numeric_scale,
@@ -39,7 +39,7 @@ record MySqlColumns(ConnectorSettings connector) {
   private static final Pattern ZERO_DATE = Pattern.compile("(0000-..-..|....-00-..|....-..-00).*");
   private static final int FIRST_YEAR_OF_1900S = 70;
 
-  List<Column> of(Connection connection, TableName table) throws SQLException {
+  List<Column> of(Connection connection) throws SQLException {
     return Database.query(connection, COLUMNS, this::column, table.schema(), table.name());
   }
 
@@ -72,7 +72,7 @@ record MySqlColumns(ConnectorSettings connector) {
                   : Spelling.BOOLEAN,
               "bin(%1$s + 0)");
       case "tinyint", "smallint", "mediumint", "int", "bigint", "year" ->
-          numbered(name, integer(declared), "cast(%1$s + 0 as char)");
+          numbered(name, integer(name, declared), "cast(%1$s + 0 as char)");
       case "decimal" ->
           new Column(
               name,
@@ -103,13 +103,25 @@ record MySqlColumns(ConnectorSettings connector) {
     return new Column(name, spelling, value, "cast(%1$s + 0 as char)", "cast(? as decimal(20))");
   }
 
-  private Spelling integer(String declared) {
+  private Spelling integer(String name, String declared) {
     if (declared.startsWith("bigint")
         && declared.contains("unsigned")
         && Spelling.mode(connector, "bigint.unsigned.handling.mode", "").equals("precise")) {
       return Spelling.exactDecimal(connector, 0);
     }
-    return declared.equals("tinyint(1)") ? Spelling.INTEGER.like(Likeness.FLAG) : Spelling.INTEGER;
+    if (!declared.startsWith("tinyint(1)")) {
+      return Spelling.INTEGER;
+    }
+    return isMadeBoolean(name)
+        ? Spelling.BOOLEAN.after(text -> Integer.parseInt(text) > 0 ? "1" : "0").like(Likeness.FLAG)
+        : Spelling.INTEGER.like(Likeness.FLAG);
+  }
+
+  private boolean isMadeBoolean(String name) {
+    return connector.list("converters").stream()
+        .filter(each -> connector.get(each + ".type", "").endsWith("TinyIntOneToBooleanConverter"))
+        .map(each -> connector.list(each + ".selector"))
+        .anyMatch(selector -> selector.isEmpty() || ConnectorSettings.anyMatches(selector, table + "." + name));
   }
 
   private static Spelling vector() {

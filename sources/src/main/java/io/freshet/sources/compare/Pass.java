@@ -59,6 +59,11 @@ final class Pass {
   /** A page's rows, once they were held against staging. */
   private record Held(List<TableRow> all, List<TableRow> differing) {}
 
+  /** Hears how a pass goes. */
+  interface Listener extends Passing.Listener, Repairs.Alarm {
+    void goesOn(Tally tally) throws InterruptedException;
+  }
+
   private interface Visitor {
     void visit(ItemId id) throws IOException;
   }
@@ -67,37 +72,38 @@ final class Pass {
 
   private final Subject subject;
   private final Feed feed;
+  private final Listener listener;
   private final Passing passing;
   private final Differences differences;
+  private final Repairs repairs;
   private final Suspects suspects;
   private final Set<ItemId> repeated;
   private final NavigableMap<String, Table> tables = new TreeMap<>();
 
   /**
-   * @param contradictions null unless it is to compare ids
    * @param repeated the ids that several rows have, which a comparison of ids finds out
    */
   Pass(
       Subject subject,
       Connection connection,
       Feed feed,
-      Passing.Listener listener,
-      Repairs.Alarm alarm,
-      @Nullable Contradictions contradictions,
+      List<Feed.Captured> sent,
+      Listener listener,
       Set<ItemId> repeated)
       throws SQLException, IOException, InterruptedException {
     this.subject = subject;
     this.feed = feed;
+    this.listener = listener;
     this.repeated = repeated;
     Set<ConnectorSettings> connectors = new HashSet<>();
-    for (Feed.Captured captured : feed.tables(connection)) {
+    for (Feed.Captured captured : sent) {
       tables.put(captured.topic() + " " + captured.table(), new Table(connection, feed, captured));
       connectors.add(captured.connector());
     }
     passing =
         new Passing(new Server(connection, Dialect.of(connection)), feed, connectors, listener);
     differences = new Differences(subject, feed.ownPlaces());
-    Repairs repairs = new Repairs(subject, differences, contradictions, alarm, tally);
+    repairs = new Repairs(subject, differences, listener, tally);
     suspects = new Suspects(subject, passing, differences, repairs, tally, repeated);
   }
 
@@ -120,8 +126,10 @@ final class Pass {
     return waits;
   }
 
-  /** Compares the ids of both sides, and the fields that can hide. */
-  void compareIds() throws SQLException, IOException, InterruptedException {
+  /** Compares the ids of both sides, and the fields that can hide. It gives the number of rows. */
+  long compareIds() throws SQLException, IOException, InterruptedException {
+    Contradictions contradictions = new Contradictions(subject);
+    repairs.askThrough(contradictions);
     requireColumnsOf(subject.hidingFields());
     Context context = subject.context();
     Fence fence = Task.await(context.staging().fence());
@@ -145,6 +153,8 @@ final class Pass {
       throw new UnavailableException(
           "a shard was split during the comparison, so that starts again");
     }
+    contradictions.publish();
+    return tally.compared;
   }
 
   /** Compares every field of about so many rows, and says where to go on; null after the last. */
@@ -225,6 +235,7 @@ final class Pass {
       }
     }
     suspects.add(page.differing());
+    listener.goesOn(tally);
   }
 
   /**

@@ -38,10 +38,6 @@ record Progress(String scope, String topics, Ids ids, AllFields fields, Findings
     boolean has(Gap gap) {
       return gaps.contains(nameOf(gap));
     }
-
-    boolean covers(Errand other) {
-      return call >= other.call && gaps.containsAll(other.gaps);
-    }
   }
 
   /**
@@ -83,15 +79,15 @@ record Progress(String scope, String topics, Ids ids, AllFields fields, Findings
     /** Begins each problem that keeps a pass from going on. */
     static final String STUCK = "the comparison with the database is held up: ";
 
-    private static final int MOST_NAMED = 20;
+    static final int MOST_NAMED = 20;
 
-    Findings after(Tally tally) {
+    Findings after(Tally.News news) {
       List<Check.Missed> named = new ArrayList<>(lastRepaired);
-      named.addAll(tally.firstRepaired);
+      named.addAll(news.named());
       return new Findings(
-          compared + tally.compared,
-          unchecked + tally.unchecked,
-          repaired + tally.repaired,
+          compared + news.compared(),
+          unchecked + news.unchecked(),
+          repaired + news.repaired(),
           named.subList(Math.max(0, named.size() - MOST_NAMED), named.size()),
           problems);
     }

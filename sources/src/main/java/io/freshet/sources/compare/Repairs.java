@@ -52,24 +52,24 @@ final class Repairs {
 
   private final Subject subject;
   private final Differences differences;
-  private final @Nullable Contradictions contradictions;
   private final Alarm alarm;
   private final Tally tally;
+  private @Nullable Contradictions contradictions;
 
-  /**
-   * @param contradictions null in a pass that leaves them to the one over all ids
-   */
   Repairs(
       Subject subject,
       Differences differences,
-      @Nullable Contradictions contradictions,
       Alarm alarm,
       Tally tally) {
     this.subject = subject;
     this.differences = differences;
-    this.contradictions = contradictions;
     this.alarm = alarm;
     this.tally = tally;
+  }
+
+  /** Without this, it leaves such differences to the pass over all ids. */
+  void askThrough(Contradictions questions) {
+    contradictions = questions;
   }
 
   void apply(List<Confirmed> all) throws InterruptedException {

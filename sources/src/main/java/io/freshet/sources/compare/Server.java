@@ -20,11 +20,17 @@ record Server(Connection connection, Dialect dialect) {
       """;
   private static final String NOW_IN_MYSQL = "select floor(unix_timestamp(now(3)) * 1000), 0";
 
-  /** A change lies before its commit, so a standby must also have applied that, or all it has. */
+  /**
+   * A change lies before its commit, so a standby must also have applied that, or all it has. A
+   * primary shows a logged commit only once its synchronous standbys have it.
+   */
   private static final String HAS_COMMITTED =
       """
-      select not pg_is_in_recovery() or pg_last_wal_replay_lsn() >= pg_last_wal_receive_lsn()
-        or extract(epoch from pg_last_xact_replay_timestamp()) * 1000 >= ?::bigint
+      select case when pg_is_in_recovery()
+        then pg_last_wal_replay_lsn() >= pg_last_wal_receive_lsn()
+          or extract(epoch from pg_last_xact_replay_timestamp()) * 1000 >= ?::bigint
+        else not exists (select from pg_locks
+          where locktype = 'transactionid' and transactionid::text = ?::text) end
       """;
 
   /** The position is null for a role without {@code pg_read_all_stats}. */
@@ -75,7 +81,7 @@ record Server(Connection connection, Dialect dialect) {
                   connection,
                   HAS_COMMITTED,
                   row -> row.getBoolean(1),
-                  Long.toString(point.millis()))
+                  Long.toString(point.millis()), Long.toString(point.transaction()))
               .getFirst();
     }
     if (point.gtids().isEmpty()) {

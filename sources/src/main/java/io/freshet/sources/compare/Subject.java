@@ -47,6 +47,11 @@ public record Subject(
     return group.id() == context.configuration().owner();
   }
 
+  /** Whether a row of it, or the lack of one, can take an item out of search. */
+  boolean decides() {
+    return cluster.configuration().decidesWhatIsServed(filled);
+  }
+
   Set<Integer> allFields() {
     return group.fields().stream().map(FieldSpec::id).collect(Collectors.toSet());
   }

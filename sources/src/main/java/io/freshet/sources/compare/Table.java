@@ -74,7 +74,7 @@ final class Table {
     for (Column column :
         isPostgres
             ? new PostgresColumns(captured.connector()).of(connection, captured.table())
-            : new MySqlColumns(captured.connector()).of(connection, captured.table())) {
+            : new MySqlColumns(captured.connector(), captured.table()).of(connection)) {
       Column sent = isAltered(column) ? column.spelledAs(Spelling.UNKNOWN) : column;
       columns.put(sent.name(), sent);
       schemas.put(sent.name(), sent.spelling().schema());

@@ -6,20 +6,24 @@ import java.util.List;
 
 /** What one pass has found so far. */
 final class Tally {
-  private static final int MOST_NAMED = 100;
+  /**
+   * @param named some of the repairs
+   */
+  record News(long compared, long unchecked, long repaired, List<Check.Missed> named) {}
 
   long compared;
+  long repaired;
+  String lastRepaired = "";
 
-  /** The rows and values that could not be compared or repaired, for the reason in the problem. */
-  long unchecked;
-
+  /** Why some rows or values could not be compared or repaired; empty if all could. */
   String problem = "";
 
   /** The differences that were let go, since the stream has changed their cells meanwhile. */
   long excused;
 
-  long repaired;
-  final List<Check.Missed> firstRepaired = new ArrayList<>();
+  private final List<Check.Missed> named = new ArrayList<>();
+  private long unchecked;
+  private News taken = new News(0, 0, 0, List.of());
 
   void noteUnchecked(String why) {
     unchecked++;
@@ -28,8 +32,17 @@ final class Tally {
 
   void noteRepaired(Check.Missed change) {
     repaired++;
-    if (firstRepaired.size() < MOST_NAMED) {
-      firstRepaired.add(change);
+    lastRepaired = change.id();
+    if (named.size() < Progress.Findings.MOST_NAMED) {
+      named.add(change);
     }
+  }
+
+  /** What has been found since the last call. */
+  News takeNews() {
+    News news = new News(compared - taken.compared, unchecked - taken.unchecked, repaired - taken.repaired, List.copyOf(named));
+    taken = new News(compared, unchecked, repaired, List.of());
+    named.clear();
+    return news;
   }
 }

@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A broker, Kafka Connect and one server of each kind, for sources that have {@code database}. */
 final class ComparedServers implements AutoCloseable {
+  private static final String PULSE = "pulse";
+
   final KafkaBroker broker = new KafkaBroker();
   final KafkaConnect connect = new KafkaConnect(broker, "offset.flush.interval.ms=1000");
 
@@ -23,8 +26,9 @@ final class ComparedServers implements AutoCloseable {
    */
   synchronized CapturedDatabase database(String kind) throws IOException {
     if (!databases.containsKey(kind)) {
-      databases.put(
-          kind, kind.equals("mysql") ? CapturedMySql.withGtids() : new CapturedPostgres());
+      CapturedDatabase database = kind.equals("mysql") ? CapturedMySql.withGtids() : new CapturedPostgres();
+      database.execute("create table %s (id int primary key, beat int); insert into %1$s values (0, 0)".formatted(PULSE));
+      databases.put(kind, database);
     }
     return databases.get(kind);
   }
@@ -35,11 +39,18 @@ final class ComparedServers implements AutoCloseable {
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
     settings.put(
         "table.include.list",
-        Stream.of(tables).map(database::qualified).collect(Collectors.joining(",")));
+        Stream.concat(Stream.of(tables), Stream.of(PULSE)).map(database::qualified).collect(Collectors.joining(",")));
     settings.put("publication.autocreate.mode", "filtered");
     settings.put("status.update.interval.ms", "500");
     settings.putAll(more);
     connect.capture(name, database, settings);
+  }
+
+  /** Keeps changing a captured table that no source reads, so that Connect's offsets move. */
+  static ExecutorService keepBusy(CapturedDatabase database) {
+    ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    var _ = thread.scheduleWithFixedDelay(() -> database.execute("update " + PULSE + " set beat = beat + 1"), 0, 250, TimeUnit.MILLISECONDS);
+    return thread;
   }
 
   synchronized void remove(String connector) {

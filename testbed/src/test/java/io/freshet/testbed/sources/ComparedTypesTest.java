@@ -137,6 +137,8 @@ class ComparedTypesTest {
               "decimal.handling.mode", "string",
               "binary.handling.mode", "hex",
               "hstore.handling.mode", "map",
+ "converters", "flags",
+ "flags.type", "io.debezium.connector.binlog.converters.TinyIntOneToBooleanConverter",
               "bigint.unsigned.handling.mode", "precise",
               "interval.handling.mode", "string"));
 

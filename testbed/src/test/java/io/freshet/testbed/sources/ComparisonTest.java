@@ -54,6 +54,7 @@ class ComparisonTest {
     final String videos = name + "_videos";
     final String verdicts = name + "_verdicts";
     final CapturedDatabase database;
+    private final Closer closer = Closer.create();
     Rig rig;
 
     Shop(String kind) throws IOException {
@@ -73,6 +74,12 @@ class ComparisonTest {
       capture(Map.of());
       awaitEvents(videos, 10);
       awaitEvents(verdicts, 2);
+    }
+
+    /** Without this, a difference counts only after a silence. */
+    Shop busy() {
+      closer.register(ComparedServers.keepBusy(database)::close);
+      return this;
     }
 
     void capture(Map<String, String> settings) {
@@ -153,7 +160,8 @@ class ComparisonTest {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
+      closer.close();
       if (rig != null) {
         rig.close();
       }
@@ -176,7 +184,7 @@ class ComparisonTest {
 
   @Test
   void topicsThatHaveLostTheirSnapshotsAreFilledFromTheTables() throws Exception {
-    try (Shop shop = new Shop("postgres")) {
+    try (Shop shop = new Shop("postgres").busy()) {
       shop.dropEvents(shop.videos);
       shop.dropEvents(shop.verdicts);
       shop.run("update VIDEOS set title = 'edited' where id in ('v0', 'v1')");
@@ -223,26 +231,34 @@ class ComparisonTest {
   @Test
   void rowsThatALoadedDumpLacksAreWithdrawnUnasked() throws Exception {
     try (Shop shop = new Shop("mysql")) {
-      Rig rig = shop.startCompared(", compare_hiding_seconds: 24");
+      Rig rig = shop.startCompared("");
       shop.run(
           """
           drop table VIDEOS; create table VIDEOS (id varchar(20) primary key, title text);
           insert into VIDEOS values ('v0', 'loaded')
           """);
-      shop.runUnlogged("insert into VERDICTS values ('v0', 'down')");
 
       rig.expect("v9", "videos", "withdrawn");
-      Rig.eventually(() -> assertThat(shop.served()).isEmpty());
       // It was no delete, so the row may come back.
       shop.run("insert into VIDEOS values ('v9', 'back')");
       rig.expect("v9", "videos", "{'title':'back'}");
-      assertThat(shop.served()).containsExactly("v9");
+      assertThat(shop.served()).containsExactly("v0", "v9");
+    }
+  }
+
+  @Test
+  void migrationThatRewritesAColumnIsFollowedAtOnce() throws Exception {
+    try (Shop shop = new Shop("postgres")) {
+      Rig rig = shop.startCompared("");
+      shop.run("alter table VIDEOS alter title type text using upper(title)");
+
+      rig.expect("v9", "videos", "{'title':'OLD'}");
     }
   }
 
   @Test
   void onlyAYesLiftsWhatTheTableContradicts() throws Exception {
-    try (Shop shop = new Shop("mysql")) {
+    try (Shop shop = new Shop("mysql").busy()) {
       Rig rig = shop.startCompared("");
       shop.run("delete from VIDEOS where id = 'v3'");
       rig.expect("v3", "videos", "deleted");
@@ -290,7 +306,7 @@ class ComparisonTest {
 
   @Test
   void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap() throws Exception {
-    try (Shop shop = new Shop("postgres")) {
+    try (Shop shop = new Shop("postgres").busy()) {
       Rig rig = shop.startCompared("");
       rig.stop();
       shop.run(

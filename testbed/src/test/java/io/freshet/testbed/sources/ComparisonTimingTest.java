@@ -99,7 +99,7 @@ class ComparisonTimingTest {
         } finally {
           isOver = true;
           try (Stream<String> log = Files.lines(cluster.log(0))) {
-            log.filter(line -> line.contains("Comparer") || line.contains("gap")).forEach(System.out::println);
+            log.filter(line -> line.contains("Passes") || line.contains("gap")).forEach(System.out::println);
           }
         }
       }

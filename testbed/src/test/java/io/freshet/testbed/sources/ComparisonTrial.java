@@ -116,6 +116,10 @@ final class ComparisonTrial {
         IntStream.range(0, 150).mapToObj(_ -> insertion()).collect(Collectors.joining(";")));
     SOURCES.forEach(source -> servers.broker.createTopic(topic(source), 2));
     capture();
+    // With an even seed, the database is idle whenever the trial waits.
+    if (SEED % 2 == 1) {
+      closer.register(ComparedServers.keepBusy(database)::close);
+    }
     cluster = LocalCluster.builder(folder).nodes(1).jvmOptions("-Xmx512m").yaml(yaml()).start();
     closer.register(cluster::close);
     http = new Http(cluster.urls(), Duration.ofSeconds(30));
