@@ -1,5 +1,9 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
 import io.freshet.sources.audit.SourceAudits;
 import java.io.IOException;
 import java.util.ArrayList;

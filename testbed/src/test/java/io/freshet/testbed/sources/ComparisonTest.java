@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import com.google.common.io.Closer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
