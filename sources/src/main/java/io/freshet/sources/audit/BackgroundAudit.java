@@ -2,7 +2,6 @@ package io.freshet.sources.audit;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
-
 import io.freshet.control.Metadata;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;

@@ -1,5 +1,8 @@
 package io.freshet.sources.compare;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.freshet.model.Gap;
@@ -21,8 +24,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 /**
  * Keeps comparing one source with its database, beside its connector. One thread compares ids and
@@ -70,7 +71,10 @@ public final class Comparer implements Running {
     tasks =
         List.of(
             Task.heavy("compare-ids-" + name, activity, () -> repeat(ofIds, this::compareIdsIfDue)),
-            Task.heavy("compare-fields-" + name, activity, () -> repeat(ofFields, this::compareFieldsIfDue)),
+            Task.heavy(
+                "compare-fields-" + name,
+                activity,
+                () -> repeat(ofFields, this::compareFieldsIfDue)),
             Task.light("compare-deadline-" + name, activity, this::watchDeadline),
             Task.light("compare-catalog-" + name, activity, migrations::watch));
   }
@@ -90,7 +94,9 @@ public final class Comparer implements Running {
     if (done != null && gaps.stream().allMatch(done::has)) {
       return null;
     }
-    return now.findings().isStuck() ? now.findings().problem() : "it has yet to be compared with its table";
+    return now.findings().isStuck()
+        ? now.findings().problem()
+        : "it has yet to be compared with its table";
   }
 
   private void watchDeadline() throws InterruptedException {
@@ -124,18 +130,24 @@ public final class Comparer implements Running {
     Progress.Ids last = progress.get().ids();
     long call = requireNonNullElse(Comparisons.lastCall(context, subject.source()).get(), 0L);
     List<Gap> gaps = gaps(gap -> Comparisons.ends(gap) || gap.kind().isFirstRead());
-    Duration period = subject.decides() ? schedule.hiding().dividedBy(PASSES_IN_A_LIMIT) : schedule.all();
+    Duration period =
+        subject.decides() ? schedule.hiding().dividedBy(PASSES_IN_A_LIMIT) : schedule.all();
     long beganAt = System.currentTimeMillis();
     Progress.Errand done = last.done();
     boolean endsAGap = done == null || !gaps.stream().allMatch(done::has);
-    if (!endsAGap && call <= requireNonNull(done).call() && beganAt - last.beganAt() < period.toMillis()) {
+    if (!endsAGap
+        && call <= requireNonNull(done).call()
+        && beganAt - last.beganAt() < period.toMillis()) {
       return;
     }
     long rows = ofIds.run(gaps, endsAGap, Pass::compareIds);
     if (!gaps.isEmpty()) {
       context.awaitSearchable(subject.group().id());
     }
-    List<Gap> closing = gaps.stream().filter(gap -> Comparisons.ends(gap) && gap.closes(context.configuration())).toList();
+    List<Gap> closing =
+        gaps.stream()
+            .filter(gap -> Comparisons.ends(gap) && gap.closes(context.configuration()))
+            .toList();
     if (!closing.isEmpty()) {
       Gap rest =
           Comparisons.gapOf(
@@ -146,7 +158,8 @@ public final class Comparer implements Running {
       context.gaps().supersede(closing, List.of(rest));
       gaps.add(rest);
     }
-    progress.update(now -> now.with(new Progress.Ids(beganAt, rows, Progress.Errand.of(gaps, call))));
+    progress.update(
+        now -> now.with(new Progress.Ids(beganAt, rows, Progress.Errand.of(gaps, call))));
   }
 
   private void compareFieldsIfDue() throws SQLException, IOException, InterruptedException {
@@ -171,30 +184,40 @@ public final class Comparer implements Running {
     if (last.next() != null && last.isUrgent()) {
       return last;
     }
-    Progress.Errand errand = Progress.Errand.of(gaps(gap -> Comparisons.ends(gap) && ids.has(gap)), ids.call());
+    Progress.Errand errand =
+        Progress.Errand.of(gaps(gap -> Comparisons.ends(gap) && ids.has(gap)), ids.call());
     boolean isUrgent = !errand.gaps().isEmpty() || errand.call() > last.errand().call();
     long now = System.currentTimeMillis();
     if (isUrgent || (last.next() == null && now - last.beganAt() >= schedule.all().toMillis())) {
-      return new Progress.AllFields(Pass.Cursor.START, now, errand, last.passes(), last.endedAt(), isUrgent);
+      return new Progress.AllFields(
+          Pass.Cursor.START, now, errand, last.passes(), last.endedAt(), isUrgent);
     }
     return last.next() == null ? null : last;
   }
 
-  private Progress.AllFields compareAPart(Progress.AllFields run) throws SQLException, IOException, InterruptedException {
+  private Progress.AllFields compareAPart(Progress.AllFields run)
+      throws SQLException, IOException, InterruptedException {
     List<Gap> ending = gaps(gap -> Comparisons.ends(gap) && run.errand().has(gap));
     // A routine pass takes half of its period, which leaves room for outages.
-    long perSecond = Math.max(FEWEST_ROWS_A_SECOND, 2 * progress.get().ids().rows() / schedule.all().toSeconds());
+    long perSecond =
+        Math.max(
+            FEWEST_ROWS_A_SECOND, 2 * progress.get().ids().rows() / schedule.all().toSeconds());
     long rows = run.isUrgent() ? ROWS_OF_AN_URGENT_PART : ROUTINE_PART.toSeconds() * perSecond;
     Pass.Cursor next =
-        ofFields.<Pass.@Nullable Cursor>run(new ArrayList<>(ending), !ending.isEmpty(), pass -> pass.compareFields(requireNonNull(run.next()), rows));
+        ofFields.<Pass.@Nullable Cursor>run(
+            new ArrayList<>(ending),
+            !ending.isEmpty(),
+            pass -> pass.compareFields(requireNonNull(run.next()), rows));
     if (next != null) {
-      return new Progress.AllFields(next, run.beganAt(), run.errand(), run.passes(), run.endedAt(), run.isUrgent());
+      return new Progress.AllFields(
+          next, run.beganAt(), run.errand(), run.passes(), run.endedAt(), run.isUrgent());
     }
     if (!ending.isEmpty()) {
       context.awaitSearchable(subject.group().id());
       context.gaps().end(Proof.RELOAD, subject.group().id(), ending);
     }
-    return new Progress.AllFields(null, run.beganAt(), run.errand(), run.passes() + 1, System.currentTimeMillis(), false);
+    return new Progress.AllFields(
+        null, run.beganAt(), run.errand(), run.passes() + 1, System.currentTimeMillis(), false);
   }
 
   private List<Gap> gaps(Predicate<Gap> which) throws InterruptedException {

@@ -18,7 +18,8 @@ record Deadline(Subject subject, ProgressStore progress, Duration limit) {
     Progress now = progress.get();
     Duration allowed = limit.minus(limit.dividedBy(EARLY_SHARE));
     List<Gap> open = gaps.of(subject.source(), Doubt.OVERDUE);
-    if (!subject.decides() || System.currentTimeMillis() - now.ids().beganAt() < allowed.toMillis()) {
+    if (!subject.decides()
+        || System.currentTimeMillis() - now.ids().beganAt() < allowed.toMillis()) {
       gaps.end(Proof.CLEAN_SCAN, subject.group().id(), open);
       return;
     }

@@ -50,7 +50,8 @@ record Migrations(Subject subject) {
   /** Keeps looking at the tables that the last pass has read. */
   void watch() throws InterruptedException {
     while (true) {
-      try (Connection connection = subject.login().connect(subject.activity().secrets(), Passes.QUERY_PATIENCE)) {
+      try (Connection connection =
+          subject.login().connect(subject.activity().secrets(), Passes.QUERY_PATIENCE)) {
         for (; ; Thread.sleep(PERIOD)) {
           Shape last = stored().get();
           if (last != null) {
@@ -65,7 +66,8 @@ record Migrations(Subject subject) {
   }
 
   /** Call it before a pass reads the tables. */
-  void look(Connection connection, List<TableName> tables, Feed.Columns mapped) throws SQLException, InterruptedException {
+  void look(Connection connection, List<TableName> tables, Feed.Columns mapped)
+      throws SQLException, InterruptedException {
     Set<String> columns = new TreeSet<>(mapped.byField().values());
     columns.add(mapped.id());
     look(connection, tables, columns);
@@ -91,7 +93,11 @@ record Migrations(Subject subject) {
         }
       }
     }
-    Shape now = new Shape(tables, columns, Hashing.farmHashFingerprint64().hashUnencodedChars(described.toString()).toString());
+    Shape now =
+        new Shape(
+            tables,
+            columns,
+            Hashing.farmHashFingerprint64().hashUnencodedChars(described.toString()).toString());
     Shape last = stored().get();
     if (last != null && !last.digest().equals(now.digest())) {
       Comparisons.callFor(subject.cluster(), subject.source());
@@ -100,6 +106,7 @@ record Migrations(Subject subject) {
   }
 
   private Stored<Shape> stored() {
-    return new Stored<>(subject.cluster().metadata(), "sources/comparison-shape/" + subject.source(), Shape.class);
+    return new Stored<>(
+        subject.cluster().metadata(), "sources/comparison-shape/" + subject.source(), Shape.class);
   }
 }

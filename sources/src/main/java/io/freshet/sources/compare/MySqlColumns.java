@@ -121,7 +121,8 @@ record MySqlColumns(ConnectorSettings connector, TableName table) {
     return connector.list("converters").stream()
         .filter(each -> connector.get(each + ".type", "").endsWith("TinyIntOneToBooleanConverter"))
         .map(each -> connector.list(each + ".selector"))
-        .anyMatch(selector -> selector.isEmpty() || ConnectorSettings.anyMatches(selector, table + "." + name));
+        .anyMatch(selector ->
+            selector.isEmpty() || ConnectorSettings.anyMatches(selector, table + "." + name));
   }
 
   private static Spelling vector() {

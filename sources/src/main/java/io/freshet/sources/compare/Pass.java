@@ -1,11 +1,5 @@
 package io.freshet.sources.compare;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.Future;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,7 +22,8 @@ import io.freshet.staging.Staging;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,12 +31,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of a source's tables, or of a part of them, on one connection. */
 final class Pass {
   /** A comparison leaves most of the node's cores to changes and searches. */
-  private static final int PAGES_AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+  private static final int PAGES_AT_ONCE =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
   private static final int CELLS_A_PAGE = 10_000;
   private static final int ROWLESS_AT_ONCE = 1000;
@@ -190,7 +189,9 @@ final class Pass {
   /** It reads on while other threads hold the earlier pages against staging. */
   private @Nullable Cursor compare(Cursor from, long rows, Set<Integer> fields, Visitor visitor)
       throws SQLException, IOException, InterruptedException {
-    ExecutorService threads = Executors.newFixedThreadPool(PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
+    ExecutorService threads =
+        Executors.newFixedThreadPool(
+            PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
     Deque<Future<Held>> held = new ArrayDeque<>();
     try {
       Cursor next = from;
@@ -200,14 +201,20 @@ final class Pass {
           next = null;
           break;
         }
-        Table.Page page = table.getValue().after(table.getKey().equals(next.table()) ? next.after() : List.of(), fields);
+        Table.Page page =
+            table
+                .getValue()
+                .after(table.getKey().equals(next.table()) ? next.after() : List.of(), fields);
         tally.compared += page.size();
         held.add(threads.submit(() -> hold(page.rows().read(), fields)));
         if (held.size() > PAGES_AT_ONCE) {
           take(Task.await(held.remove()), visitor);
         }
         String following = tables.higherKey(table.getKey());
-        next = page.last() != null ? new Cursor(table.getKey(), page.last()) : following == null ? null : new Cursor(following, List.of());
+        next =
+            page.last() != null
+                ? new Cursor(table.getKey(), page.last())
+                : following == null ? null : new Cursor(following, List.of());
       }
       while (!held.isEmpty()) {
         take(Task.await(held.remove()), visitor);
@@ -223,10 +230,13 @@ final class Pass {
     Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).toList());
     return new Held(
         page,
-        rows.stream().filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields)).toList());
+        rows.stream()
+            .filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields))
+            .toList());
   }
 
-  private void take(Held page, Visitor visitor) throws SQLException, IOException, InterruptedException {
+  private void take(Held page, Visitor visitor)
+      throws SQLException, IOException, InterruptedException {
     for (TableRow row : page.all()) {
       if (row.item() != null) {
         visitor.visit(row.id());

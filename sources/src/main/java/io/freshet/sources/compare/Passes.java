@@ -40,7 +40,12 @@ final class Passes implements Pass.Listener {
   /**
    * @param repeated as {@link Pass} takes them. Both kinds share the set
    */
-  Passes(String kind, Subject subject, ProgressStore progress, Migrations migrations, Set<ItemId> repeated) {
+  Passes(
+      String kind,
+      Subject subject,
+      ProgressStore progress,
+      Migrations migrations,
+      Set<ItemId> repeated) {
     this.kind = kind;
     this.subject = subject;
     this.progress = progress;
@@ -59,10 +64,12 @@ final class Passes implements Pass.Listener {
       throws SQLException, IOException, InterruptedException {
     gaps = open;
     for (boolean isSecond = false; ; isSecond = true) {
-      try (Connection connection = subject.login().connect(subject.activity().secrets(), QUERY_PATIENCE);
+      try (Connection connection =
+              subject.login().connect(subject.activity().secrets(), QUERY_PATIENCE);
           Feed feed = subject.feeds().get()) {
         List<Feed.Captured> tables = feed.tables(connection);
-        migrations.look(connection, tables.stream().map(Feed.Captured::table).toList(), feed.columns());
+        migrations.look(
+            connection, tables.stream().map(Feed.Captured::table).toList(), feed.columns());
         Pass pass = new Pass(subject, connection, feed, tables, this, repeated);
         boolean isPassed = pass.begin(endsAGap, isSecond);
         Stopwatch watch = Stopwatch.createStarted();
@@ -78,7 +85,12 @@ final class Passes implements Pass.Listener {
 
   private void report(Tally tally, Stopwatch watch) throws InterruptedException {
     if (watch.elapsed().compareTo(LONG) > 0) {
-      LOG.info("source {} has compared the {} of {} rows in {}", subject.source(), kind, tally.compared, watch);
+      LOG.info(
+          "source {} has compared the {} of {} rows in {}",
+          subject.source(),
+          kind,
+          tally.compared,
+          watch);
     }
     if (tally.repaired > 0) {
       LOG.warn(
@@ -112,7 +124,8 @@ final class Passes implements Pass.Listener {
               subject.source(),
               subject.group().id(),
               "differs " + System.currentTimeMillis(),
-              "its table has changes that Debezium never sent, such as that of " + Names.quote(first.toString()));
+              "its table has changes that Debezium never sent, such as that of "
+                  + Names.quote(first.toString()));
       subject.cluster().gaps().add(gap);
       gaps.add(gap);
     }

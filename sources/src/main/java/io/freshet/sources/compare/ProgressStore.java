@@ -1,12 +1,13 @@
 package io.freshet.sources.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import io.freshet.sources.support.Stored;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
 
 /** A source's {@link Progress} under its present settings. Any thread may call. */
 final class ProgressStore {
@@ -22,7 +23,9 @@ final class ProgressStore {
     String settings =
         subject.cluster().configuration().sources().get(subject.source())
             + " "
-            + subject.group().fields().stream().map(field -> field.id() + field.name() + field.type()).toList()
+            + subject.group().fields().stream()
+                .map(field -> field.id() + field.name() + field.type())
+                .toList()
             + new TreeSet<>(subject.hidingFields());
     scope = Hashing.farmHashFingerprint64().hashUnencodedChars(settings).toString();
   }
@@ -31,7 +34,12 @@ final class ProgressStore {
   void begin(List<String> topics) throws InterruptedException {
     Progress earlier = stored.get();
     if (earlier == null || !earlier.topics().equals(topics.toString())) {
-      Comparisons.doubt(subject.cluster(), subject.source(), subject.group().id(), "first", "its topics may lack rows or changes");
+      Comparisons.doubt(
+          subject.cluster(),
+          subject.source(),
+          subject.group().id(),
+          "first",
+          "its topics may lack rows or changes");
       stored.update(_ -> Progress.fresh(scope, topics.toString()));
     } else {
       stored.update(now -> requireNonNull(now).under(scope));

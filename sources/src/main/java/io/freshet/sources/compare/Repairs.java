@@ -56,11 +56,7 @@ final class Repairs {
   private final Tally tally;
   private @Nullable Contradictions contradictions;
 
-  Repairs(
-      Subject subject,
-      Differences differences,
-      Alarm alarm,
-      Tally tally) {
+  Repairs(Subject subject, Differences differences, Alarm alarm, Tally tally) {
     this.subject = subject;
     this.differences = differences;
     this.alarm = alarm;

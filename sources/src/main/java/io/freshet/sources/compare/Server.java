@@ -81,7 +81,8 @@ record Server(Connection connection, Dialect dialect) {
                   connection,
                   HAS_COMMITTED,
                   row -> row.getBoolean(1),
-                  Long.toString(point.millis()), Long.toString(point.transaction()))
+                  Long.toString(point.millis()),
+                  Long.toString(point.transaction()))
               .getFirst();
     }
     if (point.gtids().isEmpty()) {

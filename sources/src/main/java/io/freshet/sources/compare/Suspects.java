@@ -145,7 +145,12 @@ final class Suspects {
           table.withKeys(keys).stream().filter(row -> states.containsKey(row.item())).toList();
       // A cell that was never written differs from any row.
       State unwritten = stateOf(Row.EMPTY);
-      Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).filter(id -> !unwritten.equals(states.get(id))).toList());
+      Map<ItemId, Row> stored =
+          subject.read(
+              rows.stream()
+                  .map(TableRow::id)
+                  .filter(id -> !unwritten.equals(states.get(id)))
+                  .toList());
       for (TableRow row : rows) {
         Suspect suspect = new Suspect(row.id(), row, requireNonNull(states.get(row.id())));
         if (stands(suspect, stored.getOrDefault(row.id(), Row.EMPTY))) {
@@ -196,7 +201,8 @@ final class Suspects {
 
   private void confirm(Batch batch) throws SQLException, InterruptedException {
     long fitting = BYTES_AT_ONCE * batch.suspects().size() / batch.bytes();
-    for (List<Suspect> some : Lists.partition(batch.suspects(), Math.clamp(fitting, 1, WRITES_AT_ONCE))) {
+    for (List<Suspect> some :
+        Lists.partition(batch.suspects(), Math.clamp(fitting, 1, WRITES_AT_ONCE))) {
       Map<ItemId, Row> stored = subject.read(some.stream().map(Suspect::id).toList());
       Map<ItemId, Repairs.Confirmed> confirmed = new LinkedHashMap<>();
       for (Suspect suspect : some) {

@@ -199,12 +199,14 @@ final class Table {
   /** The rows that have these keys now, with all their fields. */
   List<TableRow> withKeys(List<List<String>> keys) throws SQLException, InterruptedException {
     return query(
-        rowOf(this::quoted)
-            + " in ("
-            + String.join(", ", Collections.nCopies(keys.size(), rowOf(Column::parameter)))
-            + ")",
-        keys.stream().flatMap(List::stream).toList(),
-        mapped.byField().keySet()).rows().read();
+            rowOf(this::quoted)
+                + " in ("
+                + String.join(", ", Collections.nCopies(keys.size(), rowOf(Column::parameter)))
+                + ")",
+            keys.stream().flatMap(List::stream).toList(),
+            mapped.byField().keySet())
+        .rows()
+        .read();
   }
 
   private Page query(String condition, List<String> parameters, Set<Integer> fields)

@@ -40,7 +40,12 @@ final class Tally {
 
   /** What has been found since the last call. */
   News takeNews() {
-    News news = new News(compared - taken.compared, unchecked - taken.unchecked, repaired - taken.repaired, List.copyOf(named));
+    News news =
+        new News(
+            compared - taken.compared,
+            unchecked - taken.unchecked,
+            repaired - taken.repaired,
+            List.copyOf(named));
     taken = new News(compared, unchecked, repaired, List.of());
     named.clear();
     return news;

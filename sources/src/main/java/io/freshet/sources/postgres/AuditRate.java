@@ -43,7 +43,8 @@ final class AuditRate {
     if (source.namesAuditRate || System.nanoTime() - measuredAt < KEPT.toNanos()) {
       return;
     }
-    long values = Long.parseLong(Database.column(connection, ROWS, Long.toString(table.oid())).getFirst());
+    long values =
+        Long.parseLong(Database.column(connection, ROWS, Long.toString(table.oid())).getFirst());
     for (int shard = 0; shard < context.shards(); shard++) {
       values += Task.await(context.staging().status(shard)).items();
     }

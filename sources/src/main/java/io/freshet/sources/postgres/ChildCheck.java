@@ -31,7 +31,8 @@ import java.util.concurrent.TimeoutException;
  * As {@link TableCheck}, for a child table. It compares all the children of an item at once: first
  * of the items that have some in staging, and then of those that have some in the table.
  */
-record ChildCheck(PostgresSource source, Context context, GroupSpec group, Activity activity, AuditRate rate)
+record ChildCheck(
+    PostgresSource source, Context context, GroupSpec group, Activity activity, AuditRate rate)
     implements Check {
   @Override
   public int perSecond() {

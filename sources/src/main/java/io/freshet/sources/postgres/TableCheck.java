@@ -1,7 +1,5 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.sources.stream.Target;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -17,9 +15,9 @@ import io.freshet.model.json.Conversions;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.Place;
 import io.freshet.sources.stream.Sink;
+import io.freshet.sources.stream.Target;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
-import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -29,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -207,7 +204,8 @@ final class TableCheck implements Check {
   private Map<ItemId, Cell> cells(Collection<ItemId> ids) throws InterruptedException {
     List<Target> targets = ids.stream().map(id -> new Target(id, group.id())).toList();
     Map<Target, Row> rows =
-        Target.read(context, targets, cell -> cell.group() == group.id() ? cell : cell.withFields(null));
+        Target.read(
+            context, targets, cell -> cell.group() == group.id() ? cell : cell.withFields(null));
     Map<ItemId, Cell> cells = new LinkedHashMap<>();
     for (Target target : targets) {
       Row row = requireNonNull(rows.get(target));

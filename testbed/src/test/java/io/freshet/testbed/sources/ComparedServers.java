@@ -1,16 +1,15 @@
 package io.freshet.testbed.sources;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-
 import io.freshet.sources.audit.SourceAudits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,8 +29,11 @@ final class ComparedServers implements AutoCloseable {
    */
   synchronized CapturedDatabase database(String kind) throws IOException {
     if (!databases.containsKey(kind)) {
-      CapturedDatabase database = kind.equals("mysql") ? CapturedMySql.withGtids() : new CapturedPostgres();
-      database.execute("create table %s (id int primary key, beat int); insert into %1$s values (0, 0)".formatted(PULSE));
+      CapturedDatabase database =
+          kind.equals("mysql") ? CapturedMySql.withGtids() : new CapturedPostgres();
+      database.execute(
+          "create table %s (id int primary key, beat int); insert into %1$s values (0, 0)"
+              .formatted(PULSE));
       databases.put(kind, database);
     }
     return databases.get(kind);
@@ -43,7 +45,9 @@ final class ComparedServers implements AutoCloseable {
     Map<String, String> settings = new HashMap<>(KafkaConnect.LOSSLESS);
     settings.put(
         "table.include.list",
-        Stream.concat(Stream.of(tables), Stream.of(PULSE)).map(database::qualified).collect(Collectors.joining(",")));
+        Stream.concat(Stream.of(tables), Stream.of(PULSE))
+            .map(database::qualified)
+            .collect(Collectors.joining(",")));
     settings.put("publication.autocreate.mode", "filtered");
     settings.put("status.update.interval.ms", "500");
     settings.putAll(more);
@@ -53,7 +57,12 @@ final class ComparedServers implements AutoCloseable {
   /** Keeps changing a captured table that no source reads, so that Connect's offsets move. */
   static ExecutorService keepBusy(CapturedDatabase database) {
     ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
-    var _ = thread.scheduleWithFixedDelay(() -> database.execute("update " + PULSE + " set beat = beat + 1"), 0, 250, TimeUnit.MILLISECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> database.execute("update " + PULSE + " set beat = beat + 1"),
+            0,
+            250,
+            TimeUnit.MILLISECONDS);
     return thread;
   }
 

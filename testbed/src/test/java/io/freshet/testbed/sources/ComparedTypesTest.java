@@ -133,14 +133,22 @@ class ComparedTypesTest {
               "decimal.handling.mode", "double"),
           "others",
           Map.of(
-              "time.precision.mode", "connect",
-              "decimal.handling.mode", "string",
-              "binary.handling.mode", "hex",
-              "hstore.handling.mode", "map",
- "converters", "flags",
- "flags.type", "io.debezium.connector.binlog.converters.TinyIntOneToBooleanConverter",
-              "bigint.unsigned.handling.mode", "precise",
-              "interval.handling.mode", "string"));
+              "time.precision.mode",
+              "connect",
+              "decimal.handling.mode",
+              "string",
+              "binary.handling.mode",
+              "hex",
+              "hstore.handling.mode",
+              "map",
+              "converters",
+              "flags",
+              "flags.type",
+              "io.debezium.connector.binlog.converters.TinyIntOneToBooleanConverter",
+              "bigint.unsigned.handling.mode",
+              "precise",
+              "interval.handling.mode",
+              "string"));
 
   /** The last has only NULLs. */
   private static final int ROWS = 4;

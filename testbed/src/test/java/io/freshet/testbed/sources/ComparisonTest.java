@@ -1,9 +1,8 @@
 package io.freshet.testbed.sources;
 
-import com.google.common.io.Closer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Closer;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -331,6 +331,61 @@ class ComparisonTest {
       shop.awaitHealthy();
       assertThat(rig.shown("v4", "videos")).isEqualTo("{'title':'lost'}");
       rig.expectState("videos", "running", "");
+    }
+  }
+
+  @Test
+  void versionsLivesAndBinaryIdsAreReadAsTheirEventsAre() throws Exception {
+    CapturedDatabase database = servers.database("mysql");
+    database.execute(
+        """
+        create table lives (id binary(2) primary key, revision int, born datetime(6), views varchar(9));
+        insert into lives values ('aa', 5, '2026-01-01', '1'), ('bb', 5, '2026-01-01', '1'),
+          ('cc', 5, '2026-01-01', '1'), ('dd', 5, '2026-01-01', '1')
+        """);
+    servers.capture("lives", database, Map.of("binary.handling.mode", "hex"), "lives");
+    String yaml =
+        """
+        owner: lives
+        groups: {lives: {fields: {views: long}}, notes: {fields: {note: text}}}
+        sources:
+          lives: {%s, group: lives, database: {url: '%s'}, paths: {version: after.revision, life: after.born}}
+        """
+            .formatted(servers.source("lives", database, "lives"), database.url());
+    try (Rig rig = new Rig(yaml, folder).start();
+        ExecutorService _ = ComparedServers.keepBusy(database)) {
+      Rig.eventually(
+          () -> assertThat(rig.sources.audits().join()).anyMatch(audit -> audit.passes() > 0));
+      rig.write(
+          new Change.Put(
+              ItemId.of("6262"), rig.group("notes"), Version.of(1), Fields.of("of the first")));
+      rig.write(
+          new Change.Put(ItemId.of("6464"), rig.group("lives"), Version.of(9), Fields.of(9L)));
+      database.execute(
+          """
+          set sql_log_bin = 0;
+          update lives set revision = 2, views = '2' where id = 'aa';
+          update lives set revision = 1, born = '2026-02-02', views = '3' where id = 'bb';
+          update lives set revision = 6, views = 'many' where id = 'cc'
+          """);
+
+      assertThat(ComparedServers.audit(rig)).containsExactlyInAnyOrder("6161", "6262");
+      assertThat(rig.shown("6161", "lives")).as("a restored row").isEqualTo("{'views':2}");
+      assertThat(rig.shown("6262", "lives")).as("a new item").isEqualTo("{'views':3}");
+      assertThat(rig.shown("6262", "notes")).isEqualTo("absent");
+      assertThat(rig.shown("6363", "lives")).as("an unfit row").isEqualTo("pending");
+      assertThat(rig.shown("6464", "lives")).as("a writer that is ahead").isEqualTo("{'views':9}");
+
+      database.execute(
+          """
+          update lives set revision = 3, views = '4' where id = 'aa';
+          set sql_log_bin = 0; update lives set revision = 7, views = '5' where id = 'cc'
+          """);
+      rig.expect("6161", "lives", "{'views':4}");
+      assertThat(ComparedServers.audit(rig)).containsExactly("6363");
+      assertThat(rig.shown("6363", "lives")).isEqualTo("{'views':5}");
+    } finally {
+      servers.remove("lives");
     }
   }
 

@@ -218,10 +218,10 @@ final class ComparisonTrial {
                 int list = random.nextInt(4);
                 database.execute(
                     """
- alter table tags add constraint of_list foreign key (list) references lists (id) on delete cascade;
- delete from lists where id = %d; insert into lists values (%1$d);
- alter table tags drop foreign key of_list
- """
+                    alter table tags add constraint of_list foreign key (list) references lists (id) on delete cascade;
+                    delete from lists where id = %d; insert into lists values (%1$d);
+                    alter table tags drop foreign key of_list
+                    """
                         .formatted(list));
                 ComparedServers.unlogged(CONNECTOR, database, "", sql);
               } else {

@@ -70,7 +70,8 @@ class PostgresAuditTest extends PostgresFixture {
   void rateFollowsTheSizeOfTheTable() {
     sql(ROWS);
     // At 20 values a second, ten passes would take over five minutes.
-    sql("alter table videos set (autovacuum_enabled = off); update pg_class set reltuples = 9e8 where relname = 'videos'");
+    sql(
+        "alter table videos set (autovacuum_enabled = off); update pg_class set reltuples = 9e8 where relname = 'videos'");
     startStreaming();
 
     Rig.eventually(() -> assertThat(progress().passes()).isGreaterThan(10));

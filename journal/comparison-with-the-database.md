@@ -1,0 +1,62 @@
+# Comparing a Debezium source with its database
+
+## The problem
+
+Release 0.6.0 proved that it had read a topic, and took the topic for the table. Testers kept finding ways in which the two differ with no trace in any event: an aged topic, a dropped table,
+a cascade, a session without a log, a skipped offset, a migration. A [list of good settings](list-of-known-settings.md) ends the known ways. Only reading the table ends the others.
+
+## How a row becomes a value
+
+The table's form of a value and Debezium's differ for most types, and depend on six of the connector's settings and on whether it sends schemas.
+
+| Option | Result |
+|---|---|
+| Read rows as PostgreSQL's own connector does | Not built. docs/types.md lists values that have two spellings, and each would be a false alarm. Ids of bytes would all look missing. |
+| Spell each row as Debezium would, and give it to the source's own reader | Chosen. Paths, versions, lives, flags, loose takedowns and children's keys then have one implementation. |
+
+`ComparedTypesTest` holds 46 columns of PostgreSQL and 33 of MySQL against real Debezium, in four sets of modes, by snapshot and by stream. Its first run found three wrong guesses, all about PostgreSQL:
+a `numeric` without a scale loses its trailing zeros, a `bit(n)` loses its high zero bytes, and an infinite time has another stand-in in each unit.
+Debezium's own snapshot and stream differ for floats, MySQL's JSON and `boolean`, so `Likeness` says for each column what counts as equal.
+
+## When a difference counts
+
+A cell is read, the server passes the stream, the row is read, the stream passes that moment, and the cell is still the same. No event can then lie between the two.
+
+**The server passes the stream** by PostgreSQL's positions, or by GTIDs. The stream's position is the newest event of each partition, or Connect's offset if that is later, since an idle table's last event may be of a former server.
+A PostgreSQL primary must also show the newest event's transaction, which it does not while that waits for a synchronous standby.
+
+**The stream passes the server** was first designed by positions, and that cannot work. MySQL's offset names the start of its last transaction, so it never reaches the end of the log.
+A file and a position say nothing if Debezium reads another server than the login. And no offset moves for tables that are not captured. So the server's time stands for its position:
+an event that was made after the reading follows, in the log, all that the reading saw.
+
+An idle database makes no such event, and a read-only login cannot make one. Heartbeats with a query would, but they change the connector that an old pipeline depends on.
+So the server is asked what it has sent (`write_lsn`, or the state of the thread that sends the binary log), and the connector must then be quiet for 5 s. Where the login cannot see that, 30 s of silence count alone.
+
+That is an assumption, and it is wrong if Debezium has lost its database while its task runs. With MySQL the server's word can be wrong too, if the connection has died unnoticed.
+The comparison then writes current values ahead of the stream, and the stream's older ones replace them for a moment. It ends equal, and lifts nothing by itself.
+Dating the repair would keep those events out. It was not done, because MariaDB dates a change by its statement's start: a transaction that was open during the reading would be dropped, and stay lost for up to a day.
+
+## The repair
+
+| Option | Result |
+|---|---|
+| Withhold the item, and wait for an event | A run never ends equal, since no event will come. |
+| Write the row as a snapshot's, at the server's position | Not built. Across partitions only the time orders such a row, which drops the open transaction above. As a change at that position, the same transaction looks like a log that has started again, and closes searches. |
+| Correct the cell just above its last event | Chosen. It needs no new write rule. Copies of old events lose by the cell's place in the log, and any new event wins. |
+
+A missing row is a withdrawal. No share of missing rows needs a yes, as it does for a snapshot, because a table cannot be partial, and the next comparison undoes a mistake.
+
+A takedown or a delete that only the table contradicts stands. The table may be a restored or a wrong one, and to reveal cannot be undone. Each is a dead letter whose position holds the cell's version, and `sources resume` approves just those that exist.
+
+## Finding rows that are gone
+
+To ask the table for each of staging's ids needs the inverse of every spelling, and random reads. Instead the pass keeps a hash of each id that it meets, in a mapped file, and then scans staging's marks.
+A Bloom filter would have been smaller, but misses a delete now and then. A cell from before the pass whose id was not met has no row, unless the stream brings an event for it.
+
+A filter on the values of `hide_when` would make the frequent pass cheaper, but finds no deleted row, and cannot express a link, a time or a derivation's input. So that pass reads all ids, and the source is named if it is late.
+
+## What it replaces
+
+With `database`, no snapshot, compacted topic or lookup is swept, no first read is inferred from a topic's head, and none of their questions is asked. That code stays for sources without a login.
+
+
