@@ -18,7 +18,13 @@ class NewSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"unchecked: true", "unchecked: false", "database: {url: 'mysql://a/b'}"})
+  @ValueSource(strings = {"absent_is_null", "key_pattern"})
+  void newPathWaitsForTheFinish(String key) {
+    assertThatThrownBy(() -> NewSettings.requireNoneIn(with(", paths: {" + key + ": database}")))
+        .hasMessageContainingAll("paths." + key, "upgrade finish");
+  }
+
+  @ParameterizedTest @ValueSource(strings = {"unchecked: true", "unchecked: false", "database: {url: 'mysql://a/b'}"})
   void settingThatTheLastReleaseCannotReadWaitsForTheFinish(String setting) {
     NewSettings.requireNoneIn(with(""));
 
