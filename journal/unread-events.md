@@ -42,6 +42,7 @@ Its events and its registry are stand-ins.
 
 The stream pairs a delete with its insert by waiting. A replay cannot, since the two may be on different pages. To read the topic again would pair them, but the topic may no longer have them. To stop at an unknown schema would let one record stop a source for good.
 So a replay sends deletes last, and leaves one while a later letter holds its row. It is then judged as a delete that its insert has overtaken.
+For an event that lacked its schema, `FirstReadings` also makes up for the stream's look at former ids and at MariaDB's history rows.
 
 ## Keys that are no ids
 
@@ -50,6 +51,5 @@ The last event with the same key would name a tombstone's item, but that costs a
 ## Limits
 
 - An event that leaves out the link to a parent which is not banned still drops that link, as it empties any other field. A later ban then misses the item.
-- A replay does not look for the former id of an update, where the id is outside the key and the event shows no old row. It does not know MariaDB's history rows either.
 - If a delete is final before the unreadable insert of its transaction arrives through another partition, the item's other groups are gone.
 - A truncation of a table that the source does not list only asks, though it may be a listed table under a new name.

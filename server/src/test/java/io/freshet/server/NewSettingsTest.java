@@ -24,7 +24,8 @@ class NewSettingsTest {
         .hasMessageContainingAll("paths." + key, "upgrade finish");
   }
 
-  @ParameterizedTest @ValueSource(strings = {"unchecked: true", "unchecked: false", "database: {url: 'mysql://a/b'}"})
+  @ParameterizedTest
+  @ValueSource(strings = {"unchecked: true", "unchecked: false", "database: {url: 'mysql://a/b'}"})
   void settingThatTheLastReleaseCannotReadWaitsForTheFinish(String setting) {
     NewSettings.requireNoneIn(with(""));
 

@@ -160,6 +160,16 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     }
   }
 
+  /**
+   * For an update whose former id was not found. One whose id has a row is taken to have kept it.
+   */
+  void reportLossIfNew(KafkaEvent update, Target target) throws InterruptedException {
+    if (lacksRow(
+        requireNonNull(Target.read(context, List.of(target)).get(target)).cell(target.group()))) {
+      reportLoss(update);
+    }
+  }
+
   /** Nothing names the item whose row has ended, so the gap is the whole group's. */
   void reportLoss(KafkaEvent event) throws InterruptedException {
     context

@@ -592,6 +592,15 @@ public final class KafkaSource implements Source {
   }
 
   @Override
+  public List<Reading> rereadToReplay(Context context, Activity activity, List<Letter> letters)
+      throws InterruptedException {
+    List<Reading> readings = reread(context, letters);
+    return isDebezium
+        ? new FirstReadings(this, context, activity).completed(letters, readings)
+        : readings;
+  }
+
+  @Override
   public boolean mayBeHalfOfAnUpdate(Reading reading) {
     return new ReplayedDeletes(this).mayBeHalf(reading);
   }

@@ -57,7 +57,8 @@ public final class LetterPass {
     replay =
         source == null
             ? null
-            : new Replay(context, origin, letters, source, asNew, new OtherLetters(letters));
+            : new Replay(
+                context, activity, origin, letters, source, asNew, new OtherLetters(letters));
   }
 
   public Tally one(String position) throws InterruptedException {

@@ -18,6 +18,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.reload.Sweep;
+import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Replay(
     Context context,
+    Activity activity,
     Origin origin,
     DeadLetters letters,
     Source source,
@@ -106,7 +108,7 @@ record Replay(
         declared.isEmpty()
             ? Collections.emptyIterator()
             : source.recreate(context, declared).iterator();
-    Iterator<Reading> readings = source.reread(context, page).iterator();
+    Iterator<Reading> readings = source.rereadToReplay(context, activity, page).iterator();
     List<Attempt> attempts = new ArrayList<>();
     for (Letter letter : page) {
       Reading reading = readings.next();

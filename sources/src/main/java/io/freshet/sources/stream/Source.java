@@ -129,6 +129,14 @@ public interface Source {
     return letters.stream().map(Letter::unread).toList();
   }
 
+  /**
+   * The same for a replay, which may be the first to understand an event, and must then do more.
+   */
+  default List<Reading> rereadToReplay(Context context, Activity activity, List<Letter> letters)
+      throws InterruptedException {
+    return reread(context, letters);
+  }
+
   /** Whether it is a delete that a later event of its row may show to be half of an update. */
   default boolean mayBeHalfOfAnUpdate(Reading reading) {
     return false;

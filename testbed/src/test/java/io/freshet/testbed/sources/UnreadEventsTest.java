@@ -199,6 +199,49 @@ class UnreadEventsTest extends KafkaFixture {
   }
 
   @Test
+  void unreadUpdateOfAnIdOutsideTheKeyEndsTheFormerItem() throws Exception {
+    startDebezium();
+    change("c", "former", "{\"pk\":1}", 1, true);
+    change("u", "renamed", "{\"pk\":1}", 2, false);
+    settle();
+    expectNamed();
+
+    replayUntilNoneIsLeft(100);
+    assertThat(rig.shown("former", "catalog")).isEqualTo("deleted");
+    assertThat(rig.isServed("renamed")).isTrue();
+  }
+
+  @Test
+  void unreadHistoryRowOfMariaDbIsSkippedByItsReplay() {
+    startDebezium();
+    versionedRow("living", "2106-02-07T06:28:15.999999Z", true);
+    versionedRow("history", "2026-01-01T00:00:00Z", false);
+    settle();
+
+    replayUntilNoneIsLeft(100);
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'living'}");
+  }
+
+  private void versionedRow(String title, String end, boolean isKnown) {
+    List<Member> row =
+        List.of(
+            new Member("id", "a"),
+            new Member("title", title),
+            new Member("body", null),
+            new Member("row_end", end));
+    List<Member> source =
+        List.of(
+            new Member("connector", "mariadb"),
+            new Member("file", "log.1"),
+            new Member("pos", ++position),
+            new Member("ts_ms", position));
+    List<Member> event =
+        List.of(new Member("op", "c"), new Member("after", row), new Member("source", source));
+    registry.send(0, "{\"id\":\"a\",\"row_end\":\"" + end + "\"}", Encoding.AVRO, event, isKnown);
+    registry.flush();
+  }
+
+  @Test
   void tombstoneOutlastsTheLetterOfItsDelete() {
     String key = "{\"id\":\"a\"}";
     startDebezium();
