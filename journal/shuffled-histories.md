@@ -30,9 +30,22 @@ All 16 variants failed, in 1,000 histories each. A history counts under the firs
 | Hidden with nothing against it | Up to 10 | In part |
 | The orders differed, and the oracle allowed both | Up to 36 | No. One kind was an announcement of a new life's owner that overtook an older value of that life |
 
+## What it found in the new rules
+
+A third test leaves the lives out, and keeps only the owner's lines in order. It was added once the new rules passed the first two, and it found most of these before a release had them.
+
+| History | What went wrong |
+|---|---|
+| Without lives: a delete, an expiry, a creation, and then an *older* delete of the group's row | The item was served |
+| Without lives: a banned link on a tombstone, two creations, an announcement, and an older harmless link | The item was served |
+| Without lives: a row's delete on a tombstone, a creation, and the announcement of that same version | The item stayed hidden |
+| A 404 of an ended life, and a copy of an announcement whose value had come | The item stayed hidden |
+| A 404 under the rules of 0.6.0, the upgrade, and the expiry that the 404 had overtaken | The item was served |
+
 ## Wrong guesses, and what it leaves out
 
 - The first oracle demanded that a later ban hides an item whose harmless link a sweep had dropped. A link is dropped when its parent is read, so no rule can make that independent of the order.
   Parents now change only for an id's last item, and not in a history in which that item's link is found missing.
 - Before an upgrade, the owner's lines come in order, since 0.6.0 may already have lost something otherwise.
-- Lines that name no life, corrections, counters, derived groups and connectors' events are left to other tests.
+- After an upgrade, a late child's ban may hide an item that it would not have hidden in order. Release 0.6.0 kept no trace of a harmless child, so the test allows that.
+- Corrections, counters, derived groups and connectors' events are left to other tests.

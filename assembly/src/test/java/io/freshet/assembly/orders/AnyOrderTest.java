@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -42,10 +41,6 @@ class AnyOrderTest {
 
   @ParameterizedTest
   @EnumSource
-  @EnabledIfSystemProperty(
-      named = "histories",
-      matches = ".+",
-      disabledReason = "It still finds bugs")
   void soDoesAnOrderThatIsInterrupted(Interruption interruption) {
     List<Map.Entry<Way, Configuration>> all = new ArrayList<>();
     for (Way way : Way.values()) {
@@ -69,10 +64,6 @@ class AnyOrderTest {
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
       names = {"REQUIRED", "CHILDS_LINK"})
-  @EnabledIfSystemProperty(
-      named = "histories",
-      matches = ".+",
-      disabledReason = "It still finds bugs")
   void linesWithoutLivesHideTheItemInEveryOrder(Way way) {
     List<Configuration> both = List.of(way.configuration(false), way.configuration(true));
     judge(HISTORIES, random -> Trial.drawWithoutLives(way, both.get(random.nextInt(2)), random));

@@ -10,9 +10,6 @@ enum Interruption {
   SPLIT,
   /** The regular pass of erasure reaches the row. */
   ERASURE,
-  /**
-   * A sweep finds that the source lacks the subject's row. What it takes away depends on the order,
-   * so afterwards the item is only required not to show what it must not.
-   */
+  /** A sweep finds that the source lacks the subject's row. */
   WITHDRAWAL
 }

@@ -55,6 +55,7 @@ final class Run {
   private boolean isUpgraded;
 
   private boolean wasSwept;
+  private boolean mayStayHidden;
   private boolean namesLives = true;
 
   Run(Way way, Configuration configuration, boolean isUpgraded) {
@@ -93,6 +94,10 @@ final class Run {
   /** From now on, only the oracle knows which life a line is for. */
   void omitLives() {
     namesLives = false;
+  }
+
+  void allowHiding() {
+    mayStayHidden = true;
   }
 
   void interrupt(Interruption interruption) {
@@ -227,7 +232,7 @@ final class Run {
     Oracle oracle = new Oracle(way, sent);
     ItemRecord record = record();
     if (record.visibility() != ItemRecord.Visibility.VISIBLE) {
-      if (isSettled && !wasSwept && oracle.mustBeServed()) {
+      if (isSettled && !mayStayHidden && oracle.mustBeServed()) {
         throw new Broken(
             "hidden without a cause", String.valueOf(builder.whyHidden(shard.row(ID))));
       }

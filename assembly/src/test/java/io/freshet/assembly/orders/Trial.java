@@ -70,9 +70,7 @@ record Trial(
     int upgradeAt = 1 + random.nextInt(history.size());
     for (int at = 0; at < history.size(); at++) {
       Line line = history.get(at);
-      // That release forgot a harmless first child, so a late second one would bind in its place.
-      boolean mayBeLate = !isOwners(line) && way != Way.CHILDS_LINK;
-      boolean isEarly = at < upgradeAt && !(mayBeLate && random.nextInt(4) == 0);
+      boolean isEarly = at < upgradeAt && (isOwners(line) || random.nextInt(4) > 0);
       if (isEarly) {
         changed.add(new Send(line, true));
       }
@@ -106,7 +104,7 @@ record Trial(
   Run.Broken broken() {
     try {
       String shuffled = recordOf(steps);
-      if (!namesLives || steps.contains(new Interrupt(Interruption.WITHDRAWAL))) {
+      if (!namesLives || leavesADoubt()) {
         return null;
       }
       String ordered = recordOf(inTheSourcesOrder());
@@ -118,8 +116,20 @@ record Trial(
     }
   }
 
+  /**
+   * Whether the item may stay hidden in one order and not in another. What a sweep takes depends on
+   * when it comes, and release 0.6.0 kept no trace of which child had a harmless link.
+   */
+  private boolean leavesADoubt() {
+    return steps.contains(new Interrupt(Interruption.WITHDRAWAL))
+        || (way == Way.CHILDS_LINK && steps.contains(new Interrupt(Interruption.UPGRADE)));
+  }
+
   private String recordOf(List<Step> order) {
     Run run = new Run(way, configuration, !order.contains(new Interrupt(Interruption.UPGRADE)));
+    if (leavesADoubt()) {
+      run.allowHiding();
+    }
     if (!namesLives) {
       run.omitLives();
     }
