@@ -141,7 +141,8 @@ class SqlLookupTest extends PostgresFixture {
 
     sql("insert into rights values ('a', 2, '2090-01-01Z', 'the old holder')");
     Rig.eventually(() -> assertThat(rig.cell("a", "rights").owed()).isNull());
-    assertThat(rig.cell("a", "rights").fields())
+    assertThat(rig.cell("a", "rights").version()).isNull();
+    assertThat(rig.cell("a", "rights").marks().earlier().binding())
         .isEqualTo(Fields.of(Instant.parse("2090-01-01T00:00:00Z")));
   }
 
