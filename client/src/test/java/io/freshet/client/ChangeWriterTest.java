@@ -82,13 +82,15 @@ class ChangeWriterTest {
 
   @Test
   void writesThatFillTheCommonPoolFindRoom() {
-    outcome.complete("applied");
     Change large = Change.put("a", "catalog", Version.of(1), Map.of("text", "x".repeat(1 << 20)));
+    // These leave no room for another, and none is answered before every worker is taken.
+    for (int i = 0; i < 15; i++) {
+      var _ = writer.write(large);
+    }
     Runnable writes =
         () -> {
-          for (int i = 0; i <= 16; i++) {
-            var _ = writer.write(large);
-          }
+          outcome.complete("applied");
+          var _ = writer.write(large);
         };
     assertThat(onEachWorkerOfTheCommonPool(writes)).succeedsWithin(Duration.ofSeconds(20));
   }
