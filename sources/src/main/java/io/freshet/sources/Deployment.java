@@ -191,7 +191,7 @@ final class Deployment implements Running {
     Context watched = context;
     List<Task> spellings = new ArrayList<>();
     for (GroupSpec group : source.groups()) {
-      if (OtherSpellings.concerns(context.configuration(), group)) {
+      if (group.id() != context.configuration().owner()) {
         OtherSpellings others =
             new OtherSpellings(context, activity, group, source.mayIgnoreCaseOfIds(group));
         watched = others.watching(watched);
