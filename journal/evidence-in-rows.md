@@ -34,7 +34,12 @@ The cost is one read of staging for each batch with inserts or snapshot rows, in
 
 Folding all ids would rename the items of every running cluster, and no event says whether its column ignores case. An alias row for each id with a capital would double the owner's writes.
 So the rare side pays. A takedown without an item starts a scan for items with the same folded id, and those are withheld. It works for any connector, so PostgreSQL's own uses it for `citext`.
-Links to parents are not covered: every ban would have to start a scan, since a parent has no sign that an item has missed it.
+
+The first version repeated the scan for items that come later, in a tenth of the time. In a large catalog that left such an item served for minutes, unmarked, and it did not cover links at all.
+Now the watch follows staging's notices while it has any such takedown, and replies name the source whenever a scan or that following is late.
+A ban has no sign that an item has missed it, so the sign is taken from the items: a ban costs a scan only while some link names no parent.
+
+Three other parts would have ended the hold, since it looks like any debt: PostgreSQL's resolver, the sweeps, and the comparison. Each now leaves it. A group of children takes no hold, so it gets an owed child.
 
 ## MariaDB's UUIDs
 

@@ -15,8 +15,8 @@ Ids are compared byte for byte, so the takedown was stored for an id without an 
 
 ## The fix
 
-Such a takedown withholds every item whose id differs only in case or accents (`OtherSpellings`). See [the design](../evidence-in-rows.md).
+Such a takedown withholds every item whose id or link differs only in case or accents (`OtherSpellings`). See [the design](../evidence-in-rows.md).
 
 ## The test
 
-`RealRowsTest.takedownInAnotherCaseHidesItsItemUntilItIsLifted`, `PostgresCaselessIdTest.takedownInASourceOfItsOwnHidesItsItemInAnyCase`, and two tests in `DebeziumRowsTest`.
+`RealRowsTest.takedownInAnotherCaseHidesItsItemUntilItIsLifted`, `PostgresCaselessIdTest.takedownInASourceOfItsOwnHidesItsItemInAnyCase`, two tests in `DebeziumRowsTest`, and `OtherSpellingsTest` for bans and later items.

@@ -102,8 +102,7 @@ public final class PostgresSource implements Source {
 
   @Override
   public Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
-    // This connector would pay the debt by which a group of children is withheld.
-    return caseless.thenApply(groups -> !group.many() && groups.contains(group.id()));
+    return caseless.thenApply(groups -> groups.contains(group.id()));
   }
 
   void noteTables(List<Table> tables) {

@@ -46,6 +46,9 @@ public final class OtherSpellings {
   /** Replies name the source once an item may have been missed for so long, after that delay. */
   private static final Duration UNNAMED = Duration.ofSeconds(1);
 
+  /** How often the takedowns behind the holds are read again. */
+  private static final Duration REVIEW_GAP = Duration.ofSeconds(1);
+
   private static final int READ_AT_ONCE = 4000;
   private static final int MOST_NAMES = 200_000;
 
@@ -66,11 +69,11 @@ public final class OtherSpellings {
   private final Future<Boolean> mayIgnoreCase;
   private final Stored<Found> stored;
 
-  /** The names with letters that were written lately, and when. */
+  /** The names with letters that were taken down lately, and when. */
   private final Map<ItemId, Long> written = new ConcurrentHashMap<>();
 
   private volatile boolean isOff;
-  private volatile boolean hasTakedowns;
+  private volatile boolean hasLostWrites;
 
   /**
    * @param mayIgnoreCase whether the source may hold such names equal
@@ -104,10 +107,13 @@ public final class OtherSpellings {
       if (change.group() == group.id()
           && !isOff
           && !change.id().isApart()
-          && written.size() < MOST_NAMES
-          && (hasTakedowns || mayHide(change.stated()))
+          && mayHide(change.stated())
           && Spellings.hasLetters(change.id())) {
-        written.putIfAbsent(change.id(), System.nanoTime());
+        if (written.size() < MOST_NAMES) {
+          written.putIfAbsent(change.id(), System.nanoTime());
+        } else {
+          hasLostWrites = true;
+        }
       }
     }
   }
@@ -153,6 +159,7 @@ public final class OtherSpellings {
     private @Nullable ChangedItems changes;
 
     private long followedAt = System.nanoTime();
+    private long reviewedAt = followedAt;
 
     /** Since when an item may have been missed; null if none may. */
     private @Nullable Long doubtedSince;
@@ -183,10 +190,10 @@ public final class OtherSpellings {
         });
       }
       if (hasScanned || isNamed) {
-        Set<String> unbound = new HashSet<>(held.keySet());
-        written.keySet().forEach(name -> unbound.remove(folded(name)));
-        release(unbound);
         endDoubt();
+      }
+      if (System.nanoTime() - reviewedAt >= REVIEW_GAP.toNanos()) {
+        releaseUnbound();
       }
       store(isAtRisk() ? Found.RISK : hasLetters ? Found.LETTERS : Found.NOTHING);
     }
@@ -195,7 +202,7 @@ public final class OtherSpellings {
     void end() throws InterruptedException {
       if (found != null) {
         context.scan(this::examine);
-        release(Set.copyOf(held.keySet()));
+        releaseUnbound();
         endDoubt();
         stored.delete();
       }
@@ -245,11 +252,13 @@ public final class OtherSpellings {
               .limit(READ_AT_ONCE)
               .toList();
       due.forEach(each -> written.remove(each.id()));
-      Set<String> ended = new HashSet<>();
-      for (Map.Entry<Target, Row> row : Target.read(context, due, cell -> cell).entrySet()) {
-        noteWritten(row.getKey().id(), row.getValue(), ended);
+      if (hasLostWrites) {
+        hasLostWrites = false;
+        scanAgain();
       }
-      release(ended);
+      for (Map.Entry<Target, Row> row : Target.read(context, due, cell -> cell).entrySet()) {
+        noteWritten(row.getKey().id(), row.getValue());
+      }
     }
 
     private void noteHold(ItemId name, Row row) {
@@ -258,13 +267,11 @@ public final class OtherSpellings {
       }
     }
 
-    private void noteWritten(ItemId name, Row row, Set<String> ended) throws InterruptedException {
+    private void noteWritten(ItemId name, Row row) throws InterruptedException {
       String folded = folded(name);
       hasLetters |= spellings.hides(row);
       if (isOff || !spellings.mayMiss(row)) {
-        if (takedowns.remove(folded, name)) {
-          ended.add(folded);
-        }
+        takedowns.remove(folded, name);
       } else if (takedowns.size() >= MOST_NAMES) {
         // Those that are left out are found once others have gone.
         scanAgain();
@@ -275,7 +282,6 @@ public final class OtherSpellings {
         }
         changes = changes != null ? changes : new ChangedItems(context);
       }
-      hasTakedowns = !takedowns.isEmpty();
     }
 
     private void scanAgain() {
@@ -284,7 +290,6 @@ public final class OtherSpellings {
     }
 
     private void examine(List<Staging.Item> items) throws InterruptedException {
-      Set<String> ended = new HashSet<>();
       Set<ItemId> missed = new HashSet<>();
       for (Staging.Item item : items) {
         ItemId name = spellings.writtenNameOf(item);
@@ -292,7 +297,7 @@ public final class OtherSpellings {
           noteHold(name, item.row());
           // One that was just written has its turn once its item has had time to come.
           if (!written.containsKey(name)) {
-            noteWritten(name, item.row(), ended);
+            noteWritten(name, item.row());
           }
         }
         ItemId unmatched = isOff ? null : spellings.unmatchedNameOf(item);
@@ -304,7 +309,6 @@ public final class OtherSpellings {
         }
       }
       withhold(missed);
-      release(ended);
     }
 
     private void withhold(Set<ItemId> names) throws InterruptedException {
@@ -323,19 +327,25 @@ public final class OtherSpellings {
 
     /** A takedown may have been lifted since it was seen, or have got its item. */
     private boolean stillHides(String folded) throws InterruptedException {
-      for (ItemId name : takedowns.get(folded)) {
+      for (ItemId name : List.copyOf(takedowns.get(folded))) {
         if (spellings.mayMiss(read(name))) {
           return true;
         }
+        takedowns.remove(folded, name);
       }
       return false;
     }
 
-    /** Lifts the holds of those folded names that have no takedown left. */
-    private void release(Set<String> candidates) throws InterruptedException {
+    /** Lifts the holds that have no takedown left. No scan may be owed. */
+    private void releaseUnbound() throws InterruptedException {
+      reviewedAt = System.nanoTime();
+      Set<String> candidates = new HashSet<>(held.keySet());
+      if (!candidates.isEmpty()) {
+        written.keySet().forEach(name -> candidates.remove(folded(name)));
+      }
       List<Change> releases = new ArrayList<>();
       for (String folded : candidates) {
-        if (!takedowns.containsKey(folded)) {
+        if (!stillHides(folded)) {
           for (ItemId name : held.removeAll(folded)) {
             releases.add(hold.lift(name, read(name).cell(group.id())));
           }

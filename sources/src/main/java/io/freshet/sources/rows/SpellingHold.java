@@ -2,6 +2,7 @@ package io.freshet.sources.rows;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.freshet.staging.rules.Holds;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Child;
@@ -32,7 +33,7 @@ record SpellingHold(GroupSpec group) {
 
   Change place(ItemId id, Cell cell) {
     return group.many()
-        ? Change.Children.some(id, group.id(), List.of(Child.owed(KEY, justAbove(cell))))
+        ? Change.Children.some(id, group.id(), List.of(Child.owed(KEY, Holds.stamped(justAbove(cell), Cell.OTHER_SPELLING))))
         : new Change.Withhold(
             id, group.id(), requireNonNullElse(cell.latest(), Version.of(0)), Cell.OTHER_SPELLING);
   }

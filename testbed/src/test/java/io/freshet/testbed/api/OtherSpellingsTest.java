@@ -91,7 +91,7 @@ class OtherSpellingsTest {
   /** Returns once searches have it, so that its absence shows that it is hidden. */
   private void put(String id, String creator) {
     String token =
-        node.write(Caller.put(id, "catalog", 1, "\"creator_id\":\"%s\"".formatted(creator))).token();
+        node.write(Caller.put(id, "catalog", 1, "{'creator_id':'%s'}".formatted(creator))).token();
     assertThat(node.get("/v1/cut?timeout_ms=30000&wait_for=" + token).status()).isEqualTo(200);
   }
 

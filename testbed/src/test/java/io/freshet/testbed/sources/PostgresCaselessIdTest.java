@@ -3,6 +3,9 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
 import io.freshet.sources.SourceBackups;
 import io.freshet.sources.audit.SourceAudits;
 import java.sql.SQLException;
@@ -33,14 +36,15 @@ class PostgresCaselessIdTest extends PostgresFixture {
     expectWithdrawn("Pan");
   }
 
-  @Test
-  void takedownInASourceOfItsOwnHidesItsItemInAnyCase() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takedownInASourceOfItsOwnHidesItsItemInAnyCase(boolean many) {
     String apart =
         yamlWithCaselessIds()
             .replace(
                 "      - {table: verdicts, group: verdict}",
-                "  mod: {type: postgres, url: '%s', tables: [{table: verdicts, group: verdict}]}"
-                    .formatted(server.url(database)));
+                "  mod: {type: postgres, url: '%s', tables: [{table: verdicts, group: verdict, many: %s}]}"
+                    .formatted(server.url(database), many));
     sql("insert into videos values ('Pan', 'old')");
     rig.node.apply(apart);
     startStreaming();
@@ -48,11 +52,11 @@ class PostgresCaselessIdTest extends PostgresFixture {
 
     sql("insert into verdicts values ('PAN', 'banned')");
     Rig.eventually(() -> assertThat(rig.isServed("Pan")).isFalse());
-    sql("insert into verdicts values ('other', 'fine')");
-    rig.expect("other", "verdict", "{'state':'fine'}");
+    Set<String> served = rig.watchServed("catalog");
     rig.stop();
     rig.start().expectState("mod", "running", "");
     assertThat(rig.cell("Pan", "verdict").isHeldForOtherSpelling()).isTrue();
+    assertThat(served).isEmpty();
     sql("delete from verdicts");
     Rig.eventually(() -> assertThat(rig.isServed("Pan")).isTrue());
   }
