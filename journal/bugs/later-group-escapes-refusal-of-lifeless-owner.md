@@ -19,4 +19,4 @@ The faults of the new configuration are compared with those of the present one, 
 
 ## The test
 
-The first two tests of `GroupWritersTest`.
+The first two tests of `GroupWritersTest`. A compacted topic of the owner escaped in the same way, which `CompactedTopicTest` shows.

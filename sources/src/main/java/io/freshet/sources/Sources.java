@@ -120,8 +120,10 @@ public final class Sources implements AutoCloseable {
     return CompletableFuture.runAsync(
         () -> {
           new Blocks(next)
-              .sources.forEach((name, source) ->
-                  source.requireSoundAfter(earlier.getOrDefault(name, MissingNode.getInstance())));
+              .sources.forEach((name, source) -> {
+                source.requireSoundAfter(earlier.getOrDefault(name, MissingNode.getInstance()));
+                source.requireSoundBeside(present);
+              });
           GroupWriters.requireNoNewFault(present, next, /* isSince07= */ false);
         },
         Thread::startVirtualThread);

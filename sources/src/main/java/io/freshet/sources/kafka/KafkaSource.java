@@ -333,7 +333,11 @@ public final class KafkaSource implements Source {
           !topics.equals(topicsIn(earlier))
               || !block.get("connect").json().equals(earlier.path("connect")));
     }
-    List<String> read = topicsIn(earlier);
+  }
+
+  @Override
+  public void requireSoundBeside(@Nullable Configuration present) {
+    List<String> read = ReuseOfIds.topicsAtRiskIn(present, name);
     List<String> added = topics.stream().filter(topic -> !read.contains(topic)).toList();
     List<String> compacted =
         mayMissLives && !added.isEmpty() ? ReuseOfIds.compactedAmong(added, this) : List.of();

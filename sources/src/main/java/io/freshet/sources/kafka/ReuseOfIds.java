@@ -16,6 +16,8 @@ import io.freshet.sources.support.Context;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Compaction may take an item's delete and leave its id's next row. Only a life then shows that the
@@ -34,6 +36,17 @@ final class ReuseOfIds {
 
   static boolean couldPassOnValues(Configuration configuration) {
     return configuration.groups().stream().anyMatch(configuration::endsWithItsItem);
+  }
+
+  /** The topics of this source that could pass values on to a new item, under a configuration. */
+  static List<String> topicsAtRiskIn(@Nullable Configuration configuration, String source) {
+    JsonNode entry = configuration == null ? null : configuration.sources().get(source);
+    return entry != null
+            && couldPassOnValues(requireNonNull(configuration))
+            && entry.path("reuses_ids").asBoolean(true)
+            && !entry.path("paths").hasNonNull("life")
+        ? KafkaSource.topicsIn(entry)
+        : List.of();
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */

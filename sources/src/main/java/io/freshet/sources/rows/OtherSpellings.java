@@ -120,7 +120,8 @@ public final class OtherSpellings {
 
   private boolean mayHide(Change change) {
     return change instanceof Change.Children
-        || (change instanceof Change.Valued value && context.hides(group, value.fields()));
+        || (change instanceof Change.Valued value
+            && context.configuration().hidesEver(group, value.fields()));
   }
 
   /** Runs until it is interrupted. Release 0.6.0 would never lift its holds. */

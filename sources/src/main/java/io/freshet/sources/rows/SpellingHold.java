@@ -2,7 +2,6 @@ package io.freshet.sources.rows;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.freshet.staging.rules.Holds;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Child;
@@ -12,6 +11,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
+import io.freshet.staging.rules.Holds;
 import java.util.List;
 
 /**
@@ -33,7 +33,10 @@ record SpellingHold(GroupSpec group) {
 
   Change place(ItemId id, Cell cell) {
     return group.many()
-        ? Change.Children.some(id, group.id(), List.of(Child.owed(KEY, Holds.stamped(justAbove(cell), Cell.OTHER_SPELLING))))
+        ? Change.Children.some(
+            id,
+            group.id(),
+            List.of(Child.owed(KEY, Holds.stamped(justAbove(cell), Cell.OTHER_SPELLING))))
         : new Change.Withhold(
             id, group.id(), requireNonNullElse(cell.latest(), Version.of(0)), Cell.OTHER_SPELLING);
   }

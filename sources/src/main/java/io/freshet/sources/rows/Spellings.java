@@ -26,7 +26,9 @@ record Spellings(Configuration configuration, GroupSpec group) {
   private static final Pattern ACCENTS = Pattern.compile("\\p{M}+");
   private static final CharMatcher LETTER = CharMatcher.forPredicate(Character::isLetter);
 
-  /** The same text for all names that a collation of MySQL or PostgreSQL is likely to hold equal. */
+  /**
+   * The same text for all names that a collation of MySQL or PostgreSQL is likely to hold equal.
+   */
   static String folded(ItemId name) {
     String text = name.toString();
     if (CharMatcher.ascii().matchesAllOf(text)) {
@@ -50,13 +52,12 @@ record Spellings(Configuration configuration, GroupSpec group) {
     return isLinked() ? item.parentName() : item.parentName() == null ? item.id() : null;
   }
 
+  /** Whether it does so now, or will at some time. */
   boolean hides(Row written) {
     Cell cell = written.cell(group.id());
     return cell.version() != null
-        && (isLinked()
-            ? configuration.hidesAt(
-                group, cell.valueOrEmpty(_ -> Fields.EMPTY), System.currentTimeMillis())
-            : Sweep.keepsHidden(configuration, group, written));
+        && (configuration.hidesEver(group, cell.valueOrEmpty(_ -> Fields.EMPTY))
+            || (!isLinked() && Sweep.keepsHidden(configuration, group, written)));
   }
 
   /** Whether the row hides, and some item may be meant that spells its name in another way. */

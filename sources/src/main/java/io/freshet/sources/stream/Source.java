@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
@@ -43,6 +44,13 @@ public interface Source {
    * @throws InvalidInputException naming the cause and the place
    */
   default void requireSoundAfter(JsonNode earlier) {}
+
+  /**
+   * The same for what a change of any other part of the configuration may bring about.
+   *
+   * @param present the configuration in force, if there is one
+   */
+  default void requireSoundBeside(@Nullable Configuration present) {}
 
   /**
    * The part of that which refuses a cluster's first configuration too: a source whose events can

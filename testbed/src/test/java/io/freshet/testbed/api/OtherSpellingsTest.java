@@ -85,7 +85,9 @@ class OtherSpellingsTest {
         "{'op':'u','after':{'id':'%s','down':%s},'source':{'lsn':%d,'ts_ms':%3$d}}"
             .formatted(id, isDown, position += 10);
     String key = "{'id':'%s'}".formatted(id);
-    producer.send(new ProducerRecord<>(topic, key.replace('\'', '"'), value.replace('\'', '"'))).get();
+    producer
+        .send(new ProducerRecord<>(topic, key.replace('\'', '"'), value.replace('\'', '"')))
+        .get();
   }
 
   /** Returns once searches have it, so that its absence shows that it is hidden. */

@@ -149,6 +149,9 @@ class CompactedTopicTest extends KafkaFixture {
     assertThatThrownBy(Sources.admit(null, plain)::join).hasMessageContaining("paths.life");
 
     Sources.admit(plain, plain).join();
+    Configuration alone = Configuration.parse(plain.yaml().replaceFirst("(?m)^  tags: .*\n", ""));
+    Sources.admit(null, alone).join();
+    assertThatThrownBy(Sources.admit(alone, plain)::join).hasMessageContaining("paths.life");
     for (String settings :
         List.of(
             "group: catalog, paths: {life: born}",
