@@ -72,6 +72,7 @@ The gap is of a kind of its own, because a plain topic has no reload, and its op
 | 1 of 300 | A gateway that had been cut off stored a table of words that followed the old group's, and two searches at one cut scored differently. Tables now name their recovery |
 | 1 of 300 | A node that stood still during its own survey left itself out of the next one |
 | `freshet faults` | Its checker expected a tombstone to keep a whole ruling. The pass of erasure that a recovery starts cuts that, as the manual says. The checker now allows exactly that, after a recovery |
+| `freshet faults --workload sight` | A suspended key got 401, which tells a writer to give its line up. It gets 503 now. Reading that code showed that a second recovery took suspended keys for revoked |
 
 With `--without recovery-fence`, 1 of 30 seeds read a deleted item at an earlier version.
 

@@ -1,10 +1,9 @@
 package io.freshet.server.security;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Metadata;
@@ -106,7 +105,15 @@ public final class Keys {
   /** A key that has not been revoked. */
   public record Listed(Grant grant, boolean isSuspended) {}
 
-  private record Copy(Map<String, Grant> byDigest, long readAt, boolean reachable) {}
+  /**
+   * @param byDigest the keys that are in force
+   */
+  private record Copy(
+      Map<String, Grant> byDigest, Map<String, Grant> suspended, long readAt, boolean reachable) {
+    Set<String> unrevoked() {
+      return Sets.union(byDigest.keySet(), suspended.keySet());
+    }
+  }
 
   private final Metadata metadata;
   private final Loop loop;
@@ -136,7 +143,9 @@ public final class Keys {
         new Stored(
             new Grant(FIRST_ADMIN, Set.of(Permission.ADMIN), Set.of()), firstAdminDigest, false);
     saved = new SavedKeys(environment, firstAdminDigest);
-    copy = new Copy(saved.read(firstAdmin.grant()), clock.nanoTime() - MAX_AGE.toNanos(), true);
+    copy =
+        new Copy(
+            saved.read(firstAdmin.grant()), Map.of(), clock.nanoTime() - MAX_AGE.toNanos(), true);
     refresh = completedFuture(copy);
     askedAt = copy.readAt();
     ages = new KeyAges(clock);
@@ -240,7 +249,7 @@ public final class Keys {
         revokedDuringRead.addAll(digests);
         Map<String, Grant> left = new HashMap<>(copy.byDigest());
         if (left.keySet().removeAll(digests)) {
-          copy = new Copy(left, copy.readAt(), copy.reachable());
+          copy = new Copy(left, copy.suspended(), copy.readAt(), copy.reachable());
           saved.save(left);
         }
       }
@@ -278,7 +287,9 @@ public final class Keys {
    * keys are those that the surviving store has, and those that this node last read.
    */
   public void suspendAllBut(Grant operator, Inherited inherited) {
-    Map<String, Grant> lastRead = copy.byDigest();
+    Map<String, Grant> lastRead = new HashMap<>(copy.suspended());
+    lastRead.keySet().removeIf(revocations::knowsRevoked);
+    lastRead.putAll(copy.byDigest());
     List<Stored> stored = inherited.list(PREFIX).stream().map(Keys::decode).toList();
     Set<String> marked =
         stored.stream().filter(Stored::revoked).map(Stored::digest).collect(Collectors.toSet());
@@ -496,6 +507,11 @@ public final class Keys {
   }
 
   private static Optional<Grant> find(Copy copy, String digest) {
+    if (copy.suspended().containsKey(digest)) {
+      // Its client should keep what it has to write, and try again.
+      throw new UnavailableException(
+          "the key has been suspended by a recovery of the control group, until an admin runs `freshet keys resume`");
+    }
     Grant grant = copy.byDigest().get(digest);
     if (grant == null && !copy.reachable()) {
       throw new UnavailableException(
@@ -521,14 +537,7 @@ public final class Keys {
     if (refresh.isDone()) {
       long startedAt = clock.nanoTime();
       revokedDuringRead.clear();
-      refresh =
-          readAll()
-              .thenApply(keys ->
-                  keys.stream()
-                      .filter(key -> !key.rests())
-                      .collect(
-                          Collectors.toMap(Stored::digest, Stored::grant, (first, _) -> first)))
-              .handle((byDigest, _) -> adopt(byDigest, startedAt));
+      refresh = readAll().handle((keys, _) -> adopt(keys, startedAt));
     }
     return refresh;
   }
@@ -536,18 +545,28 @@ public final class Keys {
   /**
    * @param read null if the read failed
    */
-  private synchronized Copy adopt(@Nullable Map<String, Grant> read, long readAt) {
-    Map<String, Grant> byDigest =
-        read == null
-            ? null
-            : Map.copyOf(Maps.filterKeys(read, key -> !revokedDuringRead.contains(key)));
-    if (byDigest != null) {
-      saved.save(byDigest);
-      ages.noteRead(byDigest.keySet(), readAt);
-      revocations.noteRead(copy.byDigest().keySet(), byDigest.keySet());
+  private synchronized Copy adopt(@Nullable List<Stored> read, long readAt) {
+    if (read == null) {
+      copy = new Copy(copy.byDigest(), copy.suspended(), readAt, false);
+      return copy;
     }
-    copy = new Copy(requireNonNullElse(byDigest, copy.byDigest()), readAt, byDigest != null);
-    return copy;
+    Copy next =
+        new Copy(
+            byDigest(read, key -> !key.rests() && !revokedDuringRead.contains(key.digest())),
+            byDigest(read, Stored::rests),
+            readAt,
+            true);
+    saved.save(next.byDigest());
+    ages.noteRead(next.byDigest().keySet(), readAt);
+    revocations.noteRead(copy.unrevoked(), next.unrevoked());
+    copy = next;
+    return next;
+  }
+
+  private static Map<String, Grant> byDigest(List<Stored> keys, Predicate<Stored> wanted) {
+    return keys.stream()
+        .filter(wanted)
+        .collect(Collectors.toUnmodifiableMap(Stored::digest, Stored::grant, (first, _) -> first));
   }
 
   /** The keys that are in force or suspended, by name. */

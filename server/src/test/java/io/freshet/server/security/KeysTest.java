@@ -83,8 +83,14 @@ class KeysTest {
     recover(here, OPERATOR, Map.of());
 
     assertThat(world.await(elsewhere.check(operator))).contains(OPERATOR);
-    assertThat(world.await(elsewhere.check(reader))).isEmpty();
-    assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
+    for (String suspended : List.of(reader, ADMIN)) {
+      assertThatThrownBy(() -> world.await(elsewhere.checkForRecovery(suspended)))
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining("keys resume");
+    }
+    // A second recovery does not take them for revoked.
+    world.await(here.check(operator));
+    recover(here, OPERATOR, Map.of());
     assertThat(here.list().join())
         .filteredOn(Keys.Listed::isSuspended)
         .map(key -> key.grant().name())

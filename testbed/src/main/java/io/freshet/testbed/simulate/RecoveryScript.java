@@ -283,7 +283,12 @@ final class RecoveryScript {
     }
     SimulatedNode asked = anyOtherMachine();
     Node node = cluster.nodeOn(asked);
-    if (node != null && !asked.isPaused() && node.control().admin().status().leader() != null) {
+    NodeId leader = node == null ? null : node.control().admin().status().leader();
+    // A node believes in a leader for some seconds after its loss.
+    if (leader != null
+        && !asked.isPaused()
+        && !lost.contains(world.node(leader))
+        && simulation.health.controlLeader().isPresent()) {
       return Optional.empty();
     }
     recoverThrough(asked);
