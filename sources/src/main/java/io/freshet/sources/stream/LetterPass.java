@@ -37,6 +37,7 @@ public final class LetterPass {
   private final DeadLetters letters;
   private final @Nullable Replay replay;
   private final boolean hasConnector;
+  private boolean hasChangedAny;
 
   /**
    * @param source reads the events again; null to discard them
@@ -66,7 +67,24 @@ public final class LetterPass {
     return new Tally(removed, 1 - removed, null);
   }
 
+  /**
+   * A letter may wait for another of its item's, or get a new position. So a replay that has
+   * reached all letters goes through them again, as long as that changes any.
+   */
   public Tally after(DeadLetter.Selection which) throws InterruptedException {
+    long removed = 0;
+    while (true) {
+      hasChangedAny = false;
+      Tally pass = once(which);
+      removed += pass.removed();
+      boolean hasReachedAll = which.after().isEmpty() && pass.next() == null;
+      if (replay == null || !hasReachedAll || !hasChangedAny || pass.left() == 0) {
+        return new Tally(removed, pass.left(), pass.next());
+      }
+    }
+  }
+
+  private Tally once(DeadLetter.Selection which) throws InterruptedException {
     long limit = which.limit();
     long removed = 0;
     long seen = 0;
@@ -114,6 +132,7 @@ public final class LetterPass {
     var _ = context.writeOrFail(origin, releases);
     letters.remove(result.done());
     letters.remove(result.keptAnew());
+    hasChangedAny |= !result.done().isEmpty() || !result.keptAnew().isEmpty();
     return result.done().size();
   }
 }

@@ -20,8 +20,14 @@ final class OtherLetters {
     this.letters = letters;
   }
 
-  /** Call it with each page, in the order of their positions. */
+  /** Call it with each page. One that does not follow the last begins another pass. */
   void turnTo(List<Letter> next) {
+    if (!next.isEmpty()
+        && !page.isEmpty()
+        && next.getFirst().position().compareTo(page.getLast().position()) <= 0) {
+      left.clear();
+      listedUpTo = "";
+    }
     page = next;
     isListed = false;
     harmless.clear();

@@ -115,7 +115,7 @@ class UnreadHistoriesTest extends KafkaFixture {
 
     registry.catchUp();
     restart(configuration(format, ""));
-    replayAsTheCommandDoes();
+    rig.sources.replay("events", new DeadLetter.Selection(null, "", Integer.MAX_VALUE)).join();
     assertThat(revealed).isEmpty();
     for (int seed = 0; seed < SEEDS; seed++) {
       List<Step> history = histories.get("late" + seed);
@@ -129,14 +129,6 @@ class UnreadHistoriesTest extends KafkaFixture {
             .isEqualTo(!isHiddenAfter("late" + seed, history.size()));
       }
     }
-  }
-
-  private void replayAsTheCommandDoes() {
-    var all = new DeadLetter.Selection(null, "", Integer.MAX_VALUE);
-    long replayed;
-    do {
-      replayed = rig.sources.replay("events", all).join().replayed();
-    } while (replayed > 0);
   }
 
   private String describe(String id) {
