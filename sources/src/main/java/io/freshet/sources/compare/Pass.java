@@ -42,10 +42,6 @@ final class Pass {
   private static final int PAGES_AT_ONCE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
-  private static final int CELLS_A_PAGE = 10_000;
-  private static final int ROWLESS_AT_ONCE = 1000;
-  private static final int MOST_REPEATED = 100_000;
-
   /**
    * Where a reading of all fields goes on.
    *
@@ -55,17 +51,25 @@ final class Pass {
     static final Cursor START = new Cursor("", List.of());
   }
 
-  /** A page's rows, once they were held against staging. */
-  private record Held(List<TableRow> all, List<TableRow> differing) {}
-
   /** Hears how a pass goes. */
   interface Listener extends Passing.Listener, Repairs.Alarm {
     void goesOn(Tally tally) throws InterruptedException;
   }
 
-  private interface Visitor {
-    void visit(ItemId id) throws IOException;
+  /** What becomes of the rows that name items. */
+  private interface Use {
+    /** Gives those of one page that are to be taken. It runs on other threads. */
+    default List<TableRow> sift(List<TableRow> rows) throws InterruptedException {
+      return rows;
+    }
+
+    void take(TableRow row) throws SQLException, IOException, InterruptedException;
   }
+
+  /**
+   * @param flaws why some rows of its page name no item
+   */
+  private record Sifted(List<TableRow> rows, List<String> flaws) {}
 
   final Tally tally = new Tally();
 
@@ -133,21 +137,14 @@ final class Pass {
     Context context = subject.context();
     Fence fence = Task.await(context.staging().fence());
     passing.awaitServer();
-    try (IdSet seen = new IdSet(context.scratch().get())) {
-      Set<ItemId> repeatedNow = new HashSet<>();
-      Visitor noting =
-          id -> {
-            if (!seen.add(id) && repeatedNow.size() < MOST_REPEATED) {
-              repeatedNow.add(id);
-              repeated.add(id);
-            }
-          };
-      var _ = compare(Cursor.START, Long.MAX_VALUE, subject.hidingFields(), noting);
-      suspects.examine();
-      seekRowless(seen, fence);
-      suspects.settle();
-      repeated.retainAll(repeatedNow);
+    try (Inventory inventory = new Inventory(subject, List.copyOf(tables.values()))) {
+      var _ = read(Cursor.START, Long.MAX_VALUE, subject.hidingFields(), inventory::add);
+      repeated.addAll(inventory.repeated);
+      repeated.retainAll(inventory.repeated);
+      inventory.tickOff(fence, differences, suspects, tally);
+      inventory.forTheRest(this::suspect);
     }
+    suspects.settle();
     if (Task.await(context.staging().fence()).sequences().size() != fence.sequences().size()) {
       throw new UnavailableException(
           "a shard was split during the comparison, so that starts again");
@@ -161,7 +158,21 @@ final class Pass {
       throws SQLException, IOException, InterruptedException {
     requireColumnsOf(subject.allFields());
     passing.awaitServer();
-    Cursor next = compare(from, rows, subject.allFields(), _ -> {});
+    Set<Integer> fields = subject.allFields();
+    Use comparing =
+        new Use() {
+          @Override
+          public List<TableRow> sift(List<TableRow> page) throws InterruptedException {
+            Map<ItemId, Row> stored = subject.read(page.stream().map(TableRow::id).toList());
+            return page.stream().filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields)).toList();
+          }
+
+          @Override
+          public void take(TableRow row) throws SQLException, IOException, InterruptedException {
+            suspect(row.table(), row.key(), row.id());
+          }
+        };
+    Cursor next = read(from, rows, fields, comparing);
     suspects.settle();
     return next;
   }
@@ -186,38 +197,30 @@ final class Pass {
     }
   }
 
-  /** It reads on while other threads hold the earlier pages against staging. */
-  private @Nullable Cursor compare(Cursor from, long rows, Set<Integer> fields, Visitor visitor)
+  private void suspect(Table table, List<String> key, ItemId id) throws SQLException, IOException, InterruptedException {
+    suspects.add(table, key, id);
+    listener.goesOn(tally);
+  }
+
+  /** It reads on while other threads turn the earlier pages into values. */
+  private @Nullable Cursor read(Cursor from, long rows, Set<Integer> fields, Use use)
       throws SQLException, IOException, InterruptedException {
     ExecutorService threads =
-        Executors.newFixedThreadPool(
-            PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
-    Deque<Future<Held>> held = new ArrayDeque<>();
+        Executors.newFixedThreadPool(PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
+    Deque<Future<Sifted>> pages = new ArrayDeque<>();
     try {
-      Cursor next = from;
+      Cursor next = tables.containsKey(from.table()) ? from : startOf(tables.ceilingKey(from.table()));
       while (next != null && tally.compared < rows) {
-        Map.Entry<String, Table> table = tables.ceilingEntry(next.table());
-        if (table == null) {
-          next = null;
-          break;
-        }
-        Table.Page page =
-            table
-                .getValue()
-                .after(table.getKey().equals(next.table()) ? next.after() : List.of(), fields);
+        Table.Page page = requireNonNull(tables.get(next.table())).after(next.after(), fields);
         tally.compared += page.size();
-        held.add(threads.submit(() -> hold(page.rows().read(), fields)));
-        if (held.size() > PAGES_AT_ONCE) {
-          take(Task.await(held.remove()), visitor);
+        pages.add(threads.submit(() -> sift(page.rows().read(), use)));
+        if (pages.size() > PAGES_AT_ONCE) {
+          take(Task.await(pages.remove()), use);
         }
-        String following = tables.higherKey(table.getKey());
-        next =
-            page.last() != null
-                ? new Cursor(table.getKey(), page.last())
-                : following == null ? null : new Cursor(following, List.of());
+        next = page.last() != null ? new Cursor(next.table(), page.last()) : startOf(tables.higherKey(next.table()));
       }
-      while (!held.isEmpty()) {
-        take(Task.await(held.remove()), visitor);
+      while (!pages.isEmpty()) {
+        take(Task.await(pages.remove()), use);
       }
       return next;
     } finally {
@@ -225,83 +228,21 @@ final class Pass {
     }
   }
 
-  private Held hold(List<TableRow> page, Set<Integer> fields) throws InterruptedException {
-    List<TableRow> rows = page.stream().filter(row -> row.item() != null).toList();
-    Map<ItemId, Row> stored = subject.read(rows.stream().map(TableRow::id).toList());
-    return new Held(
-        page,
-        rows.stream()
-            .filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields))
-            .toList());
+  private static @Nullable Cursor startOf(@Nullable String table) {
+    return table == null ? null : new Cursor(table, List.of());
   }
 
-  private void take(Held page, Visitor visitor)
-      throws SQLException, IOException, InterruptedException {
-    for (TableRow row : page.all()) {
-      if (row.item() != null) {
-        visitor.visit(row.id());
-      } else if (!row.flaw().isEmpty()) {
-        tally.noteUnchecked("a row names no item: " + row.flaw());
-      }
+  private static Sifted sift(List<TableRow> page, Use use) throws InterruptedException {
+    return new Sifted(
+        use.sift(page.stream().filter(row -> row.item() != null).toList()),
+        page.stream().filter(row -> row.item() == null && !row.flaw().isEmpty()).map(TableRow::flaw).toList());
+  }
+
+  private void take(Sifted page, Use use) throws SQLException, IOException, InterruptedException {
+    page.flaws().forEach(flaw -> tally.noteUnchecked("a row names no item: " + flaw));
+    for (TableRow row : page.rows()) {
+      use.take(row);
     }
-    suspects.add(page.differing());
     listener.goesOn(tally);
-  }
-
-  /**
-   * A row that is there throughout a pass is seen by it. So a cell from before the fence, whose id
-   * was not seen, has lost its row unless the stream brings an event for it.
-   */
-  private void seekRowless(IdSet seen, Fence fence)
-      throws SQLException, IOException, InterruptedException {
-    Context context = subject.context();
-    GroupSpec group = subject.group();
-    Map<ItemId, Long> unseen = new LinkedHashMap<>();
-    for (Sweep.Cursor cursor = Sweep.Cursor.START; cursor != null; ) {
-      Staging.Page page =
-          Task.await(
-              context.staging().scanMarks(cursor.shard(), group.id(), cursor.from(), CELLS_A_PAGE));
-      for (Staging.Item item : page.items()) {
-        ItemId id = requireNonNullElse(item.parentName(), item.id());
-        // An item's copy of its parent follows the parent by itself.
-        if ((group.link() != null) == (item.parentName() != null)
-            && !seen.contains(id)
-            && !item.row().isDeleted()
-            && differences.mayNeedARow(item.row().cell(group.id()))) {
-          unseen.put(id, context.staging().sequenceOf(fence, cursor.shard()));
-        }
-      }
-      cursor = cursor.after(page, context);
-      if (cursor == null || unseen.size() >= CELLS_A_PAGE) {
-        suspectRowless(unseen);
-        unseen.clear();
-      }
-    }
-  }
-
-  /**
-   * @param fences by id, the fence's sequence in its shard
-   */
-  private void suspectRowless(Map<ItemId, Long> fences)
-      throws SQLException, IOException, InterruptedException {
-    for (List<ItemId> ids : Iterables.partition(fences.keySet(), ROWLESS_AT_ONCE)) {
-      Map<ItemId, Row> rowless = new LinkedHashMap<>();
-      subject
-          .read(ids)
-          .forEach((id, stored) -> {
-            Cell cell = stored.cell(subject.group().id());
-            if (!differences.lacksItsRow(stored)) {
-              if (differences.isOfARequest(cell) && !differences.isOwn(cell)) {
-                tally.noteUnchecked(
-                    "some values that requests wrote have no row in the table, and are kept");
-              }
-            } else if (cell.changedAt() > requireNonNull(fences.get(id))) {
-              tally.excused++;
-            } else {
-              rowless.put(id, stored);
-            }
-          });
-      suspects.addRowless(rowless);
-    }
   }
 }

@@ -33,8 +33,6 @@ final class Suspects {
   /** So many are examined together, since each time may mean a wait for a replica. */
   private static final int AT_ONCE = 10_000;
 
-  private static final Duration LONGEST_GATHERING = Duration.ofSeconds(10);
-
   /** While no more than these wait, their cells are watched, which ends most waits at once. */
   private static final int FEW = 2000;
 
@@ -75,7 +73,6 @@ final class Suspects {
   private final Tally tally;
   private final Set<ItemId> repeated;
   private final Map<Table, Map<List<String>, ItemId>> gathered = new LinkedHashMap<>();
-  private final Stopwatch gathering = Stopwatch.createStarted();
   private final Deque<Batch> waiting = new ArrayDeque<>();
 
   /**
@@ -96,12 +93,11 @@ final class Suspects {
     this.repeated = repeated;
   }
 
-  /** Takes the rows of one page that differ from cells which were read after them. */
-  void add(List<TableRow> rows) throws SQLException, IOException, InterruptedException {
-    rows.forEach(row ->
-        gathered.computeIfAbsent(row.table(), _ -> new LinkedHashMap<>()).put(row.key(), row.id()));
-    if (gathered.values().stream().mapToInt(Map::size).sum() >= AT_ONCE
-        || gathering.elapsed().compareTo(LONGEST_GATHERING) > 0) {
+  /** Takes a row that may differ from its cell. */
+  void add(Table table, List<String> key, ItemId id) throws SQLException, IOException, InterruptedException {
+    Map<List<String>, ItemId> ofTable = gathered.computeIfAbsent(table, _ -> new LinkedHashMap<>());
+    ofTable.put(key, id);
+    if (ofTable.size() >= AT_ONCE) {
       examine();
     }
   }
@@ -119,12 +115,11 @@ final class Suspects {
     settleWaiting();
   }
 
-  void examine() throws SQLException, IOException, InterruptedException {
+  private void examine() throws SQLException, IOException, InterruptedException {
     for (Map.Entry<Table, Map<List<String>, ItemId>> ofTable : gathered.entrySet()) {
       examine(ofTable.getKey(), ofTable.getValue());
     }
     gathered.clear();
-    gathering.reset().start();
     while (!waiting.isEmpty() && waiting.getFirst().goal().isReached()) {
       passing.awaitStream(waiting.getFirst().goal(), () -> false);
       confirm(waiting.removeFirst());

@@ -1,4 +1,5 @@
 package io.freshet.sources.postgres;
+import io.freshet.sources.support.ScratchFile;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.ItemId;

@@ -1,4 +1,4 @@
-package io.freshet.sources.postgres;
+package io.freshet.sources.support;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -15,22 +15,22 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.UUID;
 
-/** Where a transaction's changes wait once they outgrow memory. It is written, and then read. */
-final class ScratchFile implements AutoCloseable {
+/** Where bytes wait that may outgrow memory. It is written, and then read. */
+public final class ScratchFile implements AutoCloseable {
   private final FileChannel file;
   private final DataOutputStream out;
 
-  ScratchFile(Path folder) throws IOException {
+  public ScratchFile(Path folder) throws IOException {
     Path path = folder.resolve(UUID.randomUUID().toString());
     file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
     out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
   }
 
-  DataOutputStream out() {
+  public DataOutputStream out() {
     return out;
   }
 
-  DataInputStream readFromStart() throws IOException {
+  public DataInputStream readFromStart() throws IOException {
     out.flush();
     return new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
   }
