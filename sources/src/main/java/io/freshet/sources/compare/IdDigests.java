@@ -1,5 +1,8 @@
 package io.freshet.sources.compare;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.freshet.model.ItemId;
 import java.io.IOException;
@@ -11,8 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import com.google.common.hash.HashFunction;
 
 /**
  * A number for each of many ids. It is kept by their hashes of 63 bits in a mapped file, since they

@@ -1,5 +1,8 @@
 package io.freshet.sources.compare;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.freshet.model.ByteReader;
@@ -14,6 +17,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Conversions;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.ScratchFile;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
 import io.freshet.staging.rules.FieldEdits;
@@ -28,9 +32,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import io.freshet.sources.support.ScratchFile;
 
 /**
  * The ids that a reading of all rows has met, with what can hide in each. One scan of staging ticks
@@ -75,7 +76,9 @@ final class Inventory implements AutoCloseable {
     if (isRepeated && repeated.size() < MOST_REPEATED) {
       repeated.add(row.id());
     }
-    digests.put(row.id(), fields == null || isRepeated ? AGREES_WITH_NOTHING : digestOf(fields, row.life()));
+    digests.put(
+        row.id(),
+        fields == null || isRepeated ? AGREES_WITH_NOTHING : digestOf(fields, row.life()));
     ByteWriter out = new ByteWriter(32).varint(tables.indexOf(row.table())).sized(row.id().utf8());
     row.key().forEach(out::string);
     rows.out().writeInt(out.size());
@@ -85,7 +88,8 @@ final class Inventory implements AutoCloseable {
 
   /** It is odd, and so is none of the values that have a meaning. */
   private long digestOf(Fields value, @Nullable Life life) {
-    long ofFields = Hashing.farmHashFingerprint64().hashBytes(FieldEdits.only(value, hiding).bytes()).asLong();
+    long ofFields =
+        Hashing.farmHashFingerprint64().hashBytes(FieldEdits.only(value, hiding).bytes()).asLong();
     return (ofFields + (life == null ? 0 : 2L * life.hashCode())) >>> 1 | 1;
   }
 
@@ -147,7 +151,9 @@ final class Inventory implements AutoCloseable {
     if (row.isDeleted()) {
       return !subject.isOwner();
     }
-    Fields value = Conversions.asConfigured(context.configuration(), group, cell.valueOrEmpty(_ -> Fields.EMPTY));
+    Fields value =
+        Conversions.asConfigured(
+            context.configuration(), group, cell.valueOrEmpty(_ -> Fields.EMPTY));
     return cell.hasRow()
         && cell.owed() == null
         && (digest == digestOf(value, null) || digest == digestOf(value, cell.namedLife()));
@@ -156,7 +162,8 @@ final class Inventory implements AutoCloseable {
   /**
    * @param fences by id, the fence's sequence in its shard
    */
-  private Map<ItemId, Row> rowless(List<ItemId> ids, Map<ItemId, Long> fences, Differences differences, Tally tally)
+  private Map<ItemId, Row> rowless(
+      List<ItemId> ids, Map<ItemId, Long> fences, Differences differences, Tally tally)
       throws InterruptedException {
     Map<ItemId, Row> rowless = new LinkedHashMap<>();
     subject
@@ -165,7 +172,8 @@ final class Inventory implements AutoCloseable {
           Cell cell = stored.cell(group.id());
           if (!differences.lacksItsRow(stored)) {
             if (differences.isOfARequest(cell) && !differences.isOwn(cell)) {
-              tally.noteUnchecked("some values that requests wrote have no row in the table, and are kept");
+              tally.noteUnchecked(
+                  "some values that requests wrote have no row in the table, and are kept");
             }
           } else if (cell.changedAt() > requireNonNull(fences.get(id))) {
             tally.excused++;
@@ -178,7 +186,8 @@ final class Inventory implements AutoCloseable {
 
   /** Hears of a row that was not ticked off. */
   interface Rest {
-    void take(Table table, List<String> key, ItemId id) throws SQLException, IOException, InterruptedException;
+    void take(Table table, List<String> key, ItemId id)
+        throws SQLException, IOException, InterruptedException;
   }
 
   void forTheRest(Rest rest) throws SQLException, IOException, InterruptedException {

@@ -1,31 +1,24 @@
 package io.freshet.sources.compare;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
-import io.freshet.model.Cell;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.FieldSpec;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.capture.ConnectorSettings;
-import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.sql.Dialect;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
-import io.freshet.staging.Staging;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -164,7 +157,10 @@ final class Pass {
           @Override
           public List<TableRow> sift(List<TableRow> page) throws InterruptedException {
             Map<ItemId, Row> stored = subject.read(page.stream().map(TableRow::id).toList());
-            return page.stream().filter(row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields)).toList();
+            return page.stream()
+                .filter(
+                    row -> differences.differs(row, requireNonNull(stored.get(row.id())), fields))
+                .toList();
           }
 
           @Override
@@ -197,7 +193,8 @@ final class Pass {
     }
   }
 
-  private void suspect(Table table, List<String> key, ItemId id) throws SQLException, IOException, InterruptedException {
+  private void suspect(Table table, List<String> key, ItemId id)
+      throws SQLException, IOException, InterruptedException {
     suspects.add(table, key, id);
     listener.goesOn(tally);
   }
@@ -206,10 +203,12 @@ final class Pass {
   private @Nullable Cursor read(Cursor from, long rows, Set<Integer> fields, Use use)
       throws SQLException, IOException, InterruptedException {
     ExecutorService threads =
-        Executors.newFixedThreadPool(PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
+        Executors.newFixedThreadPool(
+            PAGES_AT_ONCE, Thread.ofPlatform().daemon().name("compare-page").factory());
     Deque<Future<Sifted>> pages = new ArrayDeque<>();
     try {
-      Cursor next = tables.containsKey(from.table()) ? from : startOf(tables.ceilingKey(from.table()));
+      Cursor next =
+          tables.containsKey(from.table()) ? from : startOf(tables.ceilingKey(from.table()));
       while (next != null && tally.compared < rows) {
         Table.Page page = requireNonNull(tables.get(next.table())).after(next.after(), fields);
         tally.compared += page.size();
@@ -217,7 +216,10 @@ final class Pass {
         if (pages.size() > PAGES_AT_ONCE) {
           take(Task.await(pages.remove()), use);
         }
-        next = page.last() != null ? new Cursor(next.table(), page.last()) : startOf(tables.higherKey(next.table()));
+        next =
+            page.last() != null
+                ? new Cursor(next.table(), page.last())
+                : startOf(tables.higherKey(next.table()));
       }
       while (!pages.isEmpty()) {
         take(Task.await(pages.remove()), use);
@@ -235,7 +237,10 @@ final class Pass {
   private static Sifted sift(List<TableRow> page, Use use) throws InterruptedException {
     return new Sifted(
         use.sift(page.stream().filter(row -> row.item() != null).toList()),
-        page.stream().filter(row -> row.item() == null && !row.flaw().isEmpty()).map(TableRow::flaw).toList());
+        page.stream()
+            .filter(row -> row.item() == null && !row.flaw().isEmpty())
+            .map(TableRow::flaw)
+            .toList());
   }
 
   private void take(Sifted page, Use use) throws SQLException, IOException, InterruptedException {

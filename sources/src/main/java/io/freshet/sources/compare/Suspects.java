@@ -2,7 +2,6 @@ package io.freshet.sources.compare;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.freshet.model.Cell;
@@ -13,7 +12,6 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -94,7 +92,8 @@ final class Suspects {
   }
 
   /** Takes a row that may differ from its cell. */
-  void add(Table table, List<String> key, ItemId id) throws SQLException, IOException, InterruptedException {
+  void add(Table table, List<String> key, ItemId id)
+      throws SQLException, IOException, InterruptedException {
     Map<List<String>, ItemId> ofTable = gathered.computeIfAbsent(table, _ -> new LinkedHashMap<>());
     ofTable.put(key, id);
     if (ofTable.size() >= AT_ONCE) {

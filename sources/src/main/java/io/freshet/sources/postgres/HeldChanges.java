@@ -1,8 +1,8 @@
 package io.freshet.sources.postgres;
-import io.freshet.sources.support.ScratchFile;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.ItemId;
+import io.freshet.sources.support.ScratchFile;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -43,7 +43,7 @@ class ComparisonTimingTest {
   private static final int CHANGES_A_SECOND = 5000;
   private static final int CHANGES_A_COMMIT = 50;
   private static final int WRITERS = 4;
-  private static final int AUDITS = 3;
+  private static final int AUDITS = Integer.getInteger("audits", 3);
   private static final String INSERT =
       """
       insert into videos select n, 'Video ' || n || ' of ' || md5(n::text), 'c' || n %% 50000,

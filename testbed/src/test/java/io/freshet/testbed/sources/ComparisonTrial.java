@@ -145,7 +145,7 @@ final class ComparisonTrial {
   private String yaml() {
     Map<String, String> more =
         Map.of(
-            "videos", ", reuses_ids: false, tables: [videos_a, videos_b]",
+            "videos", ", reuses_ids: false, shared_ids: false, tables: [videos_a, videos_b]",
             "tags", ", many: true, paths: {id: after.video}");
     return """
     owner: videos
