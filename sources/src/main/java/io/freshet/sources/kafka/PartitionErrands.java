@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.freshet.sources.rows.DoubtfulIds;
+import io.freshet.sources.rows.RowEvent;
 import io.freshet.sources.rows.SecondRows;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Sink;
@@ -275,6 +276,7 @@ final class PartitionErrands {
         && !StoredCheck.isNeeded(reading)
         && !FormerIds.concerns(reading)
         && !DoubtfulIds.concerns(reading)
+        && RowEvent.factsOf(reading).absent().isEmpty()
         && !BehindSnapshot.concerns(reading);
   }
 }
