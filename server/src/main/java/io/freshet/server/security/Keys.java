@@ -248,10 +248,12 @@ public final class Keys {
       synchronized (Keys.this) {
         revokedDuringRead.addAll(digests);
         Map<String, Grant> left = new HashMap<>(copy.byDigest());
+        Map<String, Grant> suspended = new HashMap<>(copy.suspended());
+        suspended.keySet().removeAll(digests);
         if (left.keySet().removeAll(digests)) {
-          copy = new Copy(left, copy.suspended(), copy.readAt(), copy.reachable());
           saved.save(left);
         }
+        copy = new Copy(left, suspended, copy.readAt(), copy.reachable());
       }
     }
   }

@@ -130,6 +130,7 @@ class KeysTest {
     recover(here, OPERATOR, Map.copyOf(metadata.entries));
 
     here.revoke("admin").join();
+    world.runFor(Keys.MAX_AGE);
 
     assertThat(here.resume("admin").join()).isFalse();
     assertThat(world.await(elsewhere.check(ADMIN))).isEmpty();
