@@ -309,7 +309,7 @@ public final class Consensus {
    * for good. If the disk is in fact an old copy, acknowledged writes may be lost.
    */
   public void vouchForDisk() {
-    if (services.check().wantsVerdicts()) {
+    if (services.check().wantsVerdicts() || !awaitedWitnesses().isEmpty()) {
       LOG.warn("Taking this disk as current without the word of {}", awaitedWitnesses());
       replicas().forEach(GroupReplica::halt);
       for (StoredGroup group : log.groups()) {

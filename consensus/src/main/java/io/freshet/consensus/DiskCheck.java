@@ -56,6 +56,7 @@ final class DiskCheck {
   private final SharedLog log;
   private final DiskProof proof;
   private final Testimony testimony;
+  private final Pairings pairings;
   private final TreeMap<NodeId, PeerState.Builder> peers = new TreeMap<>();
 
   private Stamp stamp;
@@ -77,6 +78,7 @@ final class DiskCheck {
     this.proof = proof;
     this.log = log;
     this.testimony = new Testimony(log);
+    this.pairings = new Pairings(env, log);
     DiskState disk = log.disk();
     if (disk.getDisk() != 0 && !disk.getAddress().equals(env.self().address())) {
       throw new IllegalStateException(
@@ -147,6 +149,7 @@ final class DiskCheck {
   private void waive() {
     passed = true;
     testimony.clear();
+    pairings.clear();
   }
 
   /** A tenure that a crash could take back would make the next start look old. */
@@ -176,6 +179,7 @@ final class DiskCheck {
     }
     decide();
     if (passed && log.isDurable(lastWrite)) {
+      pairings.review(stamp.getCount() + 1, !wantsVerdicts(), current);
       persist(stamp.getCount() + 1);
     }
   }
@@ -188,7 +192,9 @@ final class DiskCheck {
             .setDisk(disk)
             .setTenure(stamp.getTenure())
             .setVouches(stamp.getVouches())
-            .setCount(count);
+            .setCount(count)
+            .addAllPairings(pairings.all());
+    List<Long> inForce = pairings.idsInForce();
     peers.values().forEach(state::addPeers);
     lastWrite = log.write(state);
     if (!wantsVerdicts()) {
@@ -198,7 +204,7 @@ final class DiskCheck {
         lastWrite,
         () -> {
           if (stamp.getDisk() == disk) {
-            stamp = stamp.toBuilder().setCount(count).build();
+            stamp = stamp.toBuilder().setCount(count).clearPairings().addAllPairings(inForce).build();
           }
         });
   }
@@ -230,15 +236,19 @@ final class DiskCheck {
     if (place >= 0) {
       peer.removeSeen(place);
     }
-    long passedBefore = comparable ? known.getPassedTenure() : 0;
-    peer.addSeen(
-        shown.toBuilder()
-            .setPassedTenure(
-                shown.getCount() > shown.getStart() ? shown.getTenure() : passedBefore));
+    Stamp.Builder next = shown.toBuilder().setPassedTenure(shown.getTenure());
+    if (shown.getCount() <= shown.getStart()) {
+      // A run that has not passed may be of an old copy, and changes neither of these.
+      Stamp before = comparable ? known : Stamp.getDefaultInstance();
+      next.setPassedTenure(before.getPassedTenure()).clearPairings().addAllPairings(before.getPairingsList());
+    } else if (shown.getCount() > known.getCount()) {
+      pairings.noteProgressOf(from);
+    }
+    peer.addSeen(next);
     if (peer.getSeenCount() > DISKS_KEPT_FOR_A_PEER) {
       peer.removeSeen(0);
     }
-    if (known.getTenure() != shown.getTenure() || !comparable) {
+    if (known.getTenure() != shown.getTenure() || !comparable || !known.getPairingsList().equals(next.getPairingsList())) {
       persist(log.disk().getCount());
     }
     return null;
@@ -279,6 +289,9 @@ final class DiskCheck {
     return Verdict.newBuilder()
         .setRun(shown.getRun())
         .setTenure(shown.getTenure())
+        .setCount(shown.getCount())
+        .addAllPairings(
+            Stream.ofNullable(peers.get(peer)).flatMap(state -> state.getSeenList().stream()).filter(seen -> seen.getDisk() == shown.getDisk()).flatMap(seen -> seen.getPairingsList().stream()).toList())
         .addAllEnds(shared.stream().filter(group -> group.isVoter(env.self())).map(end).toList())
         .addAllPeers(
             shared.stream()
@@ -299,9 +312,9 @@ final class DiskCheck {
     for (Stamp seen : told.getSeenList().reversed()) {
       int place = Iterables.indexOf(peer.getSeenList(), own -> own.getDisk() == seen.getDisk());
       if (place < 0 && peer.getSeenCount() < DISKS_KEPT_FOR_A_PEER) {
-        peer.addSeen(0, seen);
+        peer.addSeen(0, seen.toBuilder().clearPairings());
       } else if (place >= 0 && BY_TENURE.compare(seen, peer.getSeen(place)) > 0) {
-        peer.setSeen(place, seen);
+        peer.setSeen(place, seen.toBuilder().clearPairings().addAllPairings(peer.getSeen(place).getPairingsList()));
       }
     }
   }
@@ -320,6 +333,12 @@ final class DiskCheck {
       askAgainAbove(verdict.getRivalTenure());
     }
     if (verdict.getTenure() != stamp.getTenure()) {
+      return false;
+    }
+    if (!verdict.getUnsaved()) {
+      pairings.hear(from, verdict);
+    }
+    if (!wantsVerdicts()) {
       return false;
     }
     testimony.noteDisk(from, verdict.getUnsaved());
@@ -341,12 +360,22 @@ final class DiskCheck {
     passed = false;
     currentFrom = Long.MAX_VALUE;
     testimony.clear();
+    pairings.forgetConfirmations();
     persistBeforeShowing();
   }
 
   /** Whether a replica here may be given a message. */
-  boolean admits(GroupMessage message) {
-    return currentFrom != Long.MAX_VALUE || !testimony.outdates(message);
+  boolean admitsFrom(NodeId peer, GroupMessage message) {
+    return (currentFrom != Long.MAX_VALUE || !testimony.outdates(message)) && pairings.admitsFrom(peer, message);
+  }
+
+  boolean admitsTo(NodeId peer, GroupMessage message) {
+    return pairings.admitsTo(peer, message);
+  }
+
+  /** The peers that have yet to confirm that a pairing is over. */
+  List<NodeId> awaitedPartners() {
+    return pairings.awaited().toList();
   }
 
   private void decide() {
@@ -355,10 +384,10 @@ final class DiskCheck {
 
   /**
    * The peers that may hold, with this disk alone, writes that it has forgotten: first those that
-   * have not answered, and then those with a longer log in a group that has no leader.
+   * have not answered, and then those with a longer log in a group that has no leader, and the partners of pairings that are ending.
    */
   List<NodeId> awaited(Predicate<String> leaderless) {
-    return (passed ? testimony.ahead(leaderless) : silentWitnesses()).distinct().sorted().toList();
+    return (passed ? Stream.concat(testimony.ahead(leaderless), pairings.awaited()) : silentWitnesses()).distinct().sorted().toList();
   }
 
   /** Whether a peer's last answer came from memory. */
@@ -367,7 +396,7 @@ final class DiskCheck {
   }
 
   private Stream<NodeId> silentWitnesses() {
-    return log.groups().stream().map(testimony::members).flatMap(this::silentAmong);
+    return log.groups().stream().filter(group -> !pairings.covers(group)).map(testimony::members).flatMap(this::silentAmong);
   }
 
   /**

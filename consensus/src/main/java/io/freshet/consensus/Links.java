@@ -104,7 +104,7 @@ final class Links {
     }
     noteRoom(from, envelope);
     for (GroupMessage message : envelope.getMessagesList()) {
-      if (check.admits(message)) {
+      if (check.admitsFrom(from, message)) {
         receiver.deliver(from, message);
       }
     }
@@ -150,6 +150,9 @@ final class Links {
   }
 
   void send(NodeId to, GroupMessage message) {
+    if (!check.admitsTo(to, message)) {
+      return;
+    }
     Outgoing next = due(to);
     next.envelope.addMessages(message);
     next.bytes += message.getSerializedSize();
@@ -160,7 +163,9 @@ final class Links {
 
   /** Puts a message in the next envelope that goes to a peer anyway, at the latest with a stamp. */
   void sendLater(NodeId to, GroupMessage message) {
-    outgoing.computeIfAbsent(to, _ -> new Outgoing()).envelope.addMessages(message);
+    if (check.admitsTo(to, message)) {
+      outgoing.computeIfAbsent(to, _ -> new Outgoing()).envelope.addMessages(message);
+    }
   }
 
   /** Sends each peer an envelope, even an empty one, unless messages have taken a stamp there. */
@@ -176,6 +181,7 @@ final class Links {
       }
       wait.tellIn(due(peer).envelope.setChecking(check.wantsVerdicts()));
     }
+    check.awaitedPartners().forEach(partner -> due(partner).envelope.setChecking(true));
     List.copyOf(outgoing.keySet()).forEach(this::due);
   }
 

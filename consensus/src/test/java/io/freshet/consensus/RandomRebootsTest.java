@@ -84,7 +84,7 @@ class RandomRebootsTest {
 
   private void strike(NodeId id) {
     SimulatedNode node = cluster.node(id);
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(21)) {
       case 0 -> node.crash();
       case 1 -> node.kill();
       case 2, 3 -> cluster.start(id);
@@ -101,8 +101,27 @@ class RandomRebootsTest {
       case 11 -> moveToAnotherMachine();
       case 12, 13 -> putFolderBack();
       case 14, 15 -> world.network().heal();
+      case 16, 17 -> goOnWithout(id);
+      case 18 -> swap(id, anyNode());
       default -> mend(id);
     }
+  }
+
+  /** The other two work for long enough to do without its word, and one folder is kept. */
+  private void goOnWithout(NodeId absent) {
+    cluster.founders.forEach(this::mend);
+    world.network().heal();
+    world.runFor(ofSeconds(3));
+    cluster.node(absent).kill();
+    world.runFor(Pairings.ABSENCE.plusMillis(random.nextInt(-200, 1000)));
+    keepFolder();
+  }
+
+  /** One node is lost just as another returns. */
+  private void swap(NodeId returning, NodeId lost) {
+    mend(returning);
+    world.runFor(ofMillis(random.nextInt(800)));
+    cluster.node(lost).crash();
   }
 
   private Folder keepFolder() {

@@ -154,6 +154,7 @@ public final class Nemesis {
       case FULL_DISK -> disks.fill();
       case REBOOT_BESIDE_FULL_DISK -> reboots.besideFullDisk();
       case REBOOT_BESIDE_HUNG_DISK -> reboots.besideHungDisk();
+      case REBOOT_BESIDE_LOST_NODE -> reboots.besideLostNode();
       case FAILING_DISK -> disks.failWrites();
       case ISOLATE_SHARD_LEADER -> blows.partition(victims.shardLeader(), true, true);
       case ISOLATE_CONTROL_LEADER -> blows.partition(victims.controlLeader(), true, true);

@@ -1,5 +1,8 @@
 package io.freshet.testbed.faults.strike;
 
+import io.freshet.testbed.load.Tasks;
+import java.util.List;
+import java.time.Duration;
 import io.freshet.testbed.faults.clients.Operator;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +12,9 @@ import java.nio.file.Path;
  * with no operator.
  */
 final class RebootFaults {
+  /** The manual promises to do without a witness that has been away for a minute. */
+  private static final Duration LONG_ABSENCE = Duration.ofSeconds(65);
+
   private final Nodes nodes;
   private final Operator operator;
   private final Blows blows;
@@ -61,6 +67,22 @@ final class RebootFaults {
       LoopDisk.freeze(disk, false);
     }
     blows.makeServe(sick, victims);
+  }
+
+  /** One machine has been gone for over a minute when another reboots, and then both others. */
+  void besideLostNode() throws IOException {
+    int lost = victims.shardLeader();
+    Integer[] rest = nodes.all().stream().filter(node -> node != lost).toArray(Integer[]::new);
+    blows.powerOff(lost);
+    Tasks.sleep(LONG_ABSENCE);
+    for (Integer[] rebooted : List.of(new Integer[] {victims.stagingOtherThan(lost)}, rest)) {
+      blows.powerOff(rebooted);
+      blows.start(rebooted);
+      awaitService();
+      blows.hold();
+    }
+    blows.start(lost);
+    blows.makeServe(lost, victims);
   }
 
   private void awaitService() {
