@@ -111,7 +111,7 @@ a copy of any kind now fails the note.
 | All three killed, notes removed, all started | (no notes) | Healthy by itself |
 | A reboot while a peer has long been away | Served, by the unsound allowance | Waits, until the peer returns or `vouch` |
 
-The last row is the price, and no protocol avoids it without the promise in the second option.
+The last row is the price, and no protocol avoids it without the promise in the second option. Release 0.7.0 [makes that promise](absent-witness.md) after a minute.
 
 **A note alone is not enough.** Stop c, copy its folder to another machine, run it there, and then start
 the original again. Its note matches. The count does not save us: a witness may have confirmed the copy and

@@ -23,6 +23,11 @@ The one silent reading is a cell that is exactly `\N`. `--null ''` turns it off.
 The CSV parser has an escape character of its own, which was not tried. It is expected to drop the backslash before any letter that it does not know, so `\N` would become `N`. It also applies outside quotes, where Spark
 does not escape. A small reader therefore respells the escapes that concern the parser, and the rest are decoded cell by cell.
 
+## Variants
+
+Of 67 variants of one small file, as other programs would save it, none was silently misread. Those that respelled an id or a link stopped the import and named `--ids`.
+One showed that `1.001E+03`, which has all its digits, was called rounded. It is now read under `--ids plain`.
+
 ## Left
 
 Leading zeros that a spreadsheet dropped leave no trace. R writes a missing word as `NA` and the word as `"NA"`, but the parser does not tell quoted cells from others,

@@ -59,4 +59,4 @@ On real processes, with 1,000 live changes a second on four crowded cores, one r
 
 If the bad disk alone holds the newest entry, the others wait. For each of them it looks exactly as if it had acknowledged that entry, and had then been put back to an old copy.
 The witness cannot lead without a write, so its entry does not reach them. Fetching the entry without an election would end that wait, and was not built.
-A disk that hangs so badly that its node cannot start is an absent witness.
+A disk that hangs so badly that its node cannot start is [an absent witness](absent-witness.md).

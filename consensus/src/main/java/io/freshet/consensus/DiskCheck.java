@@ -204,7 +204,8 @@ final class DiskCheck {
         lastWrite,
         () -> {
           if (stamp.getDisk() == disk) {
-            stamp = stamp.toBuilder().setCount(count).clearPairings().addAllPairings(inForce).build();
+            stamp =
+                stamp.toBuilder().setCount(count).clearPairings().addAllPairings(inForce).build();
           }
         });
   }
@@ -240,7 +241,9 @@ final class DiskCheck {
     if (shown.getCount() <= shown.getStart()) {
       // A run that has not passed may be of an old copy, and changes neither of these.
       Stamp before = comparable ? known : Stamp.getDefaultInstance();
-      next.setPassedTenure(before.getPassedTenure()).clearPairings().addAllPairings(before.getPairingsList());
+      next.setPassedTenure(before.getPassedTenure())
+          .clearPairings()
+          .addAllPairings(before.getPairingsList());
     } else if (shown.getCount() > known.getCount()) {
       pairings.noteProgressOf(from);
     }
@@ -248,7 +251,9 @@ final class DiskCheck {
     if (peer.getSeenCount() > DISKS_KEPT_FOR_A_PEER) {
       peer.removeSeen(0);
     }
-    if (known.getTenure() != shown.getTenure() || !comparable || !known.getPairingsList().equals(next.getPairingsList())) {
+    if (known.getTenure() != shown.getTenure()
+        || !comparable
+        || !known.getPairingsList().equals(next.getPairingsList())) {
       persist(log.disk().getCount());
     }
     return null;
@@ -291,7 +296,11 @@ final class DiskCheck {
         .setTenure(shown.getTenure())
         .setCount(shown.getCount())
         .addAllPairings(
-            Stream.ofNullable(peers.get(peer)).flatMap(state -> state.getSeenList().stream()).filter(seen -> seen.getDisk() == shown.getDisk()).flatMap(seen -> seen.getPairingsList().stream()).toList())
+            Stream.ofNullable(peers.get(peer))
+                .flatMap(state -> state.getSeenList().stream())
+                .filter(seen -> seen.getDisk() == shown.getDisk())
+                .flatMap(seen -> seen.getPairingsList().stream())
+                .toList())
         .addAllEnds(shared.stream().filter(group -> group.isVoter(env.self())).map(end).toList())
         .addAllPeers(
             shared.stream()
@@ -314,7 +323,9 @@ final class DiskCheck {
       if (place < 0 && peer.getSeenCount() < DISKS_KEPT_FOR_A_PEER) {
         peer.addSeen(0, seen.toBuilder().clearPairings());
       } else if (place >= 0 && BY_TENURE.compare(seen, peer.getSeen(place)) > 0) {
-        peer.setSeen(place, seen.toBuilder().clearPairings().addAllPairings(peer.getSeen(place).getPairingsList()));
+        peer.setSeen(
+            place,
+            seen.toBuilder().clearPairings().addAllPairings(peer.getSeen(place).getPairingsList()));
       }
     }
   }
@@ -366,7 +377,8 @@ final class DiskCheck {
 
   /** Whether a replica here may be given a message. */
   boolean admitsFrom(NodeId peer, GroupMessage message) {
-    return (currentFrom != Long.MAX_VALUE || !testimony.outdates(message)) && pairings.admitsFrom(peer, message);
+    return (currentFrom != Long.MAX_VALUE || !testimony.outdates(message))
+        && pairings.admitsFrom(peer, message);
   }
 
   boolean admitsTo(NodeId peer, GroupMessage message) {
@@ -384,10 +396,16 @@ final class DiskCheck {
 
   /**
    * The peers that may hold, with this disk alone, writes that it has forgotten: first those that
-   * have not answered, and then those with a longer log in a group that has no leader, and the partners of pairings that are ending.
+   * have not answered, and then those with a longer log in a group that has no leader, and the
+   * partners of pairings that are ending.
    */
   List<NodeId> awaited(Predicate<String> leaderless) {
-    return (passed ? Stream.concat(testimony.ahead(leaderless), pairings.awaited()) : silentWitnesses()).distinct().sorted().toList();
+    return (passed
+            ? Stream.concat(testimony.ahead(leaderless), pairings.awaited())
+            : silentWitnesses())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Whether a peer's last answer came from memory. */
@@ -396,7 +414,10 @@ final class DiskCheck {
   }
 
   private Stream<NodeId> silentWitnesses() {
-    return log.groups().stream().filter(group -> !pairings.covers(group)).map(testimony::members).flatMap(this::silentAmong);
+    return log.groups().stream()
+        .filter(group -> !pairings.covers(group))
+        .map(testimony::members)
+        .flatMap(this::silentAmong);
   }
 
   /**

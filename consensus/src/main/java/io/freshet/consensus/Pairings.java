@@ -76,9 +76,13 @@ final class Pairings {
     // A replica that is given up has no vote, and is replaced only with the partner's.
     all().removeIf(pairing -> !isOfPresentReplica(pairing));
     byGroup.replaceAll((group, pairing) ->
-        (pairing.getEndedAt() == 0 && !isStillNeeded(pairing)) ? pairing.toBuilder().setEndedAt(count).build() : pairing);
+        (pairing.getEndedAt() == 0 && !isStillNeeded(pairing))
+            ? pairing.toBuilder().setEndedAt(count).build()
+            : pairing);
     if (mayPair && env.level().isSince07() && peers.stream().anyMatch(this::isAbsent)) {
-      log.groups().stream().filter(group -> !byGroup.containsKey(group.name())).forEach(this::pairIfOneIsAbsent);
+      log.groups().stream()
+          .filter(group -> !byGroup.containsKey(group.name()))
+          .forEach(this::pairIfOneIsAbsent);
     }
   }
 
@@ -89,15 +93,24 @@ final class Pairings {
   private boolean isStillNeeded(Pairing pairing) {
     NodeId absent = new NodeId(pairing.getAbsent());
     List<NodeId> others = otherVoters(log.group(pairing.getGroup()));
-    return !hasMovedLately(absent) && others.size() == 2 && others.containsAll(List.of(absent, partnerIn(pairing)));
+    return !hasMovedLately(absent)
+        && others.size() == 2
+        && others.containsAll(List.of(absent, partnerIn(pairing)));
   }
 
   private void pairIfOneIsAbsent(StoredGroup group) {
     List<NodeId> others = otherVoters(group);
     List<NodeId> absent = others.stream().filter(this::isAbsent).toList();
     List<NodeId> present = others.stream().filter(this::hasMovedLately).toList();
-    if (group.isVoter(env.self()) && others.size() == 2 && absent.size() == 1 && present.size() == 1) {
-      LOG.info("{}: {} is away, so the word of {} will do after a reboot", group.name(), absent.getFirst(), present.getFirst());
+    if (group.isVoter(env.self())
+        && others.size() == 2
+        && absent.size() == 1
+        && present.size() == 1) {
+      LOG.info(
+          "{}: {} is away, so the word of {} will do after a reboot",
+          group.name(),
+          absent.getFirst(),
+          present.getFirst());
       byGroup.put(
           group.name(),
           Pairing.newBuilder()
@@ -115,7 +128,9 @@ final class Pairings {
   }
 
   private boolean isAbsent(NodeId peer) {
-    return env.loop().nanoTime() - movedAt.getOrDefault(peer, knownSince.getOrDefault(peer, env.loop().nanoTime())) > ABSENCE.toNanos();
+    return env.loop().nanoTime()
+            - movedAt.getOrDefault(peer, knownSince.getOrDefault(peer, env.loop().nanoTime()))
+        > ABSENCE.toNanos();
   }
 
   private boolean hasMovedLately(NodeId peer) {
@@ -131,7 +146,10 @@ final class Pairings {
       }
       if (verdict.getPairingsList().contains(pairing.getId())) {
         // A partner that names no log has lost its replica, and with it what the two committed.
-        if (verdict.getEndsList().stream().anyMatch(end -> end.getGroup().equals(pairing.getGroup()) && end.getHistory() == log.group(pairing.getGroup()).state().getHistory())) {
+        if (verdict.getEndsList().stream()
+            .anyMatch(end ->
+                end.getGroup().equals(pairing.getGroup())
+                    && end.getHistory() == log.group(pairing.getGroup()).state().getHistory())) {
           confirmed.add(pairing.getId());
         }
       } else if (pairing.getEndedAt() != 0 && verdict.getCount() >= pairing.getEndedAt()) {
@@ -162,12 +180,18 @@ final class Pairings {
   /** Whether a replica here may be given a peer's message. */
   boolean admitsFrom(NodeId peer, GroupMessage message) {
     boolean isReply = message.hasAccepted() || message.hasRefused() || message.hasPong();
-    return isFreeToMeet(peer, message) || (isReply && isLearner(message.getGroup(), peer, message.getFrom()));
+    return isFreeToMeet(peer, message)
+        || (isReply && isLearner(message.getGroup(), peer, message.getFrom()));
   }
 
-  /** Whether a replica here may send a message. A learner is sent only committed entries. A ping has none, and wakes a voter that has yet to get its data, and so shows no stamp. */
+  /**
+   * Whether a replica here may send a message. A learner is sent only committed entries. A ping has
+   * none, and wakes a voter that has yet to get its data, and so shows no stamp.
+   */
   boolean admitsTo(NodeId peer, GroupMessage message) {
-    return isFreeToMeet(peer, message) || message.hasPing() || (message.hasAppend() && isLearner(message.getGroup(), peer, message.getTo()));
+    return isFreeToMeet(peer, message)
+        || message.hasPing()
+        || (message.hasAppend() && isLearner(message.getGroup(), peer, message.getTo()));
   }
 
   private boolean isFreeToMeet(NodeId peer, GroupMessage message) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -63,6 +64,11 @@ class RandomRebootsTest {
     loaded = false;
     world.runFor(ofSeconds(20));
     cluster.assertConverges();
+  }
+
+  @Test
+  void pairEndsForAVoterThatReturnsWithoutItsData() {
+    oldDiskNeverVotesOrAnswers(885);
   }
 
   private void load() {

@@ -74,8 +74,11 @@ final class WrittenIds {
 
   /** Null if digits may be lost. A spreadsheet writes "E+", and only the digits that it shows. */
   private static @Nullable String exactDigits(String floating) {
-    BigDecimal number = new BigDecimal(floating.replace(',', '.')).stripTrailingZeros();
-    return floating.contains("E+") || number.scale() > 0 || number.abs().compareTo(INEXACT) >= 0
+    BigDecimal shown = new BigDecimal(floating.replace(',', '.'));
+    BigDecimal number = shown.stripTrailingZeros();
+    return (floating.contains("E+") && shown.scale() < 0)
+            || number.scale() > 0
+            || number.abs().compareTo(INEXACT) >= 0
         ? null
         : number.toPlainString();
   }

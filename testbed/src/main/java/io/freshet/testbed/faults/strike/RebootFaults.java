@@ -1,11 +1,11 @@
 package io.freshet.testbed.faults.strike;
 
-import io.freshet.testbed.load.Tasks;
-import java.util.List;
-import java.time.Duration;
 import io.freshet.testbed.faults.clients.Operator;
+import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * Reboots beside a node that is not well. The sound nodes must serve again while it stays so, and
