@@ -59,7 +59,7 @@ The set holds at most 256 children with links, 256 without, and 16 of each other
 ### Marks of earlier releases
 
 A remnant or a left debt of 0.6.0 is served as it stands, and is read as a set of earlier writes when its cell next changes. A bare floor is read as a harmless value at its version.
-A floor of children, or a 404 that noted no last value, passes nothing, so a late line binds in doubt. What 0.6.0 had already dropped stays dropped.
+A floor of children or of a looked-up link, and a 404 that noted no last value, pass nothing, so a late line binds in doubt. What 0.6.0 had already dropped stays dropped.
 
 ### A group that leaves PostgreSQL
 
@@ -108,7 +108,7 @@ Most of what is left is decoding and copying the row. Bulk rows and changes on a
 
 ## Wrong guesses
 
-- I expected the new set to mend every order. The shuffling test then found six bugs in the rules that stay, most of them around a 404 in a group with `hide_when`: see [404-passes-takedown](bugs/404-passes-takedown.md).
+- I expected the new set to mend every order. The shuffling test then found six bugs in the rules that stay, most of them around a 404 in a group with `hide_when`: see [order-around-404-matters](bugs/order-around-404-matters.md).
 - Showing every unread announcement as a debt raised the cell's shown version, which `QuotedLives` takes as a sign that versions have started again. It is now shown only where somebody can pay it.
 - Erasure first replaced harmless children by one empty list. That passed an older life's late ban, so their keys are hashed instead.
 
@@ -117,3 +117,4 @@ Most of what is left is decoding and copying the row. Bulk rows and changes on a
 - With named lives, an earlier item's child binds again if the new item's only linking child is removed. Ending it for good would depend on the order of the new item's lines.
 - In a group that staging numbers, a time that is first written after the delete is still not kept.
 - A ban that comes after an inherited link was read as harmless does not bind.
+- Where 0.6.0 kept a link beside a 404, the version of that link is not known. A late value below the 404 then loses, as it did under 0.6.0.

@@ -310,10 +310,7 @@ public record QuotedLives(Step step) {
                       (isSince06() && hasGoneBack(cell)) ? "written" : "answered \"deleted\""));
     }
     Version removal = versionOfRemoval(change);
-    if (removal != null
-        && !removal.isAfter(refused)
-        && cell.version() == null
-        && !hasGoneBack(cell)) {
+    if (removal != null && !removal.isAfter(refused) && cell.version() == null && (cell.owed() == null || cell.owed().isAfter(removal))) {
       return lost(cell);
     }
     Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);

@@ -1,13 +1,13 @@
-# 404-passes-takedown
+# order-around-404-matters
 
 Status: fixed
 Rank: 2
 
-A lookup's 404 counted as a value in the order of lives, so an earlier life's takedown that came after it was dropped.
+Around a lookup's 404, some orders of arrival left an item hidden though its takedown had been lifted, or dropped a late value.
 
 ## Who found it, and how it showed
 
-`AnyOrderTest`, written by a model that wrote none of the rules. With `hide_when`, a 404 of life 2 at version 4 and then a takedown of life 1 at version 1 left the item served. It found five more in the same rules:
+`AnyOrderTest`, written by a model that wrote none of the rules. Beside [next-lifes-404-drops-late-takedown](next-lifes-404-drops-late-takedown.md), it found these:
 
 - A takedown that a 404 had followed needed a version above that 404's to be lifted.
 - A late value below a 404 lifted no earlier life's takedown.
