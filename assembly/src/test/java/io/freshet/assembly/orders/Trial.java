@@ -121,8 +121,12 @@ record Trial(
    * when it comes, and release 0.6.0 kept no trace of which child had a harmless link.
    */
   private boolean leavesADoubt() {
+    // Nor does the floor of a looked-up link say whether its version is a value's or a 404's.
+    boolean hasBareFloors =
+        way == Way.CHILDS_LINK
+            || (way.hasLink() && configuration.group(Way.SUBJECT).lookup() != null);
     return steps.contains(new Interrupt(Interruption.WITHDRAWAL))
-        || (way == Way.CHILDS_LINK && steps.contains(new Interrupt(Interruption.UPGRADE)));
+        || (hasBareFloors && steps.contains(new Interrupt(Interruption.UPGRADE)));
   }
 
   private String recordOf(List<Step> order) {

@@ -129,7 +129,10 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
     } else if (!group.many() && (cell.version() == null || cell.isWithdrawn())) {
       last = last != null ? last : lastValueIn(cell);
       if (last != null) {
-        writes.add(value(life, last, Fields.EMPTY)); } else if (cell.statedVersion() != null) { writes.add(new Write(Kind.NOT_FOUND, life, cell.statedVersion())); }
+        writes.add(value(life, last, Fields.EMPTY));
+      } else if (cell.statedVersion() != null) {
+        writes.add(new Write(Kind.NOT_FOUND, life, cell.statedVersion()));
+      }
     }
     return writes;
   }
@@ -137,9 +140,11 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
   /** The version of the last value of a floor or a withdrawn cell; null if it may have had none. */
   private @Nullable Version lastValueIn(Cell cell) {
     if (cell.marks().absentAt() == null) {
- // Only a judged group's floor has noted that its version is a 404's.
- boolean mayBeOf404 = cell.version() == null && group.lookup() != null && !step.configuration().isJudged(group);
- return mayBeOf404 ? null : cell.statedVersion(); }
+      // Only a judged group's floor has noted that its version is a 404's.
+      boolean mayBeOf404 =
+          cell.version() == null && group.lookup() != null && !step.configuration().isJudged(group);
+      return mayBeOf404 ? null : cell.statedVersion();
+    }
     Version noted =
         step.configuration().group(group.id()) == null
             ? null

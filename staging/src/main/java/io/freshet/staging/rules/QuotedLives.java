@@ -310,7 +310,10 @@ public record QuotedLives(Step step) {
                       (isSince06() && hasGoneBack(cell)) ? "written" : "answered \"deleted\""));
     }
     Version removal = versionOfRemoval(change);
-    if (removal != null && !removal.isAfter(refused) && cell.version() == null && (cell.owed() == null || cell.owed().isAfter(removal))) {
+    if (removal != null
+        && !removal.isAfter(refused)
+        && cell.version() == null
+        && (cell.owed() == null || cell.owed().isAfter(removal))) {
       return lost(cell);
     }
     Decision decision = waits ? keepingLife(change) : lives().withinOneLife(change);

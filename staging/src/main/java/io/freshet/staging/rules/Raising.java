@@ -206,7 +206,9 @@ final class Raising {
     return write.kind() == Kind.HOLD
         ? write.version().lastPart() == Holds.stampOf(after)
         : (change.life() == null || change.life().equals(after.life()))
-            && (order.readsEveryVersion() ? write.version().equals(after.owed()) : !write.version().isAfter(after.owed()));
+            && (order.readsEveryVersion()
+                ? write.version().equals(after.owed())
+                : !write.version().isAfter(after.owed()));
   }
 
   /** Where a life has started its versions again, a line without one may be an earlier life's. */
