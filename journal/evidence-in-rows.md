@@ -67,3 +67,20 @@ The takedowns must then also be staged. Their source's committed offsets show th
 
 Blocking the owner's reader would have been simpler, but would delay every edit and takedown of the owner by the same time. Only the inserts wait, with their own later events.
 Their offsets count as unread, so the source's lag includes them.
+
+The time from a commit until a get shows the item was measured with real Debezium on PostgreSQL, one node, and a table of verdicts beside the items. Each cell has three runs, as median and worst in seconds.
+A quiet run has 9 single inserts. A busy one has 12, beside about 100 inserts a second, of which every fifth has a verdict. The three variants ran side by side on four cores.
+
+| | Quiet | Busy |
+|---|---|---|
+| Release 0.6.0 | 0.45/0.62, 0.51/0.67, 0.28/0.63 | 0.62/0.99, 0.56/1.01, 0.63/0.92 |
+| Now | 1.73/2.04, 1.63/1.87, 1.72/2.06 | 1.26/1.52, 1.08/1.34, 1.07/1.57 |
+| Now, with transaction metadata | 0.68/0.97, 0.60/0.78, 0.65/0.86 | 0.96/1.38, 0.97/1.50, 1.06/1.21 |
+
+I had guessed a quarter of a second for the busy case. It is half a second, probably because a busy source of takedowns commits its offsets only every 250 ms.
+
+The same looks let a delete wait for the marked end of its transaction, in case an insert of the same item follows. Without markers that wait is unchanged, since a further second of silence would delay every pardon.
+
+## What events do not show
+
+Nothing here helps with a geometry's placeholder, with a hole of one offset that passes for a transaction's marker, or with a key whose type changes while keys come without schemas. Those are left to the comparison with the database.
