@@ -31,6 +31,13 @@ Any other key is unlisted, so a setting that a later Debezium adds is refused un
 | A task that does not run | A gap, or a watermark that stands still | The watermark. It needs no stored state, ends by itself, and `max_lag_ms` counts it |
 | The cost of that in lag | Take each answer as proof of the past only, which adds up to a second to every source's lag. Or let a good answer hold for two seconds | The second. A Connect that hangs is then marked after seven seconds, and not five |
 
+## How it was shown
+
+- `DebeziumListTest` passed on PostgreSQL 15 and 18, MariaDB 10.11 and MySQL 9.6. With the database's check, the watch of the tasks and the test for dropped tables taken out, the 15 tests of them that were run failed.
+- 51 earlier cases with real Debezium were right with `unchecked: true`. With a login in its place, the list refused one, rightly: its login could not read its table.
+  Three more had no verdict for other reasons, and 47 were right.
+- A node of 0.6.0 with a vouched lossy setting was upgraded. The login was refused before the finish and accepted after it, the vouching held, and no search was refused.
+
 ## What stayed out, and what is weak
 
 - `event.converting.failure.handling.mode=warn` sends NULL for a value that Debezium cannot convert. It is the default, so refusing it would refuse nearly every running connector. It is left to the comparison.
