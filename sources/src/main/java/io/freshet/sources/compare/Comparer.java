@@ -108,8 +108,8 @@ public final class Comparer implements Running {
 
   private void repeat(Passes passes, Task.Work work) throws Exception {
     prepared.await();
-    // A row may still lack the takedown that a repair would have to keep.
-    while (context.configuration().restoring() == Restoring.NO) {
+    // A backup's rows may still be missing. Later on, the restore waits for the gaps that this ends.
+    while (context.configuration().restoring() != Restoring.LOADING) {
       Stopwatch watch = Stopwatch.createStarted();
       try {
         work.run();

@@ -1,5 +1,9 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.model.config.Restoring;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -306,11 +310,14 @@ class ComparisonTest {
     }
   }
 
-  @Test
-  void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap() throws Exception {
+  /** A restore waits for such a gap, so the comparison must not wait for the restore. */
+  @ParameterizedTest
+  @EnumSource(names = {"NO", "CATCHING_UP"})
+  void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap(Restoring step) throws Exception {
     try (Shop shop = new Shop("postgres").busy()) {
       Rig rig = shop.startCompared("");
       rig.stop();
+      rig.node.restoring(step);
       shop.run(
           "delete from VIDEOS where id = 'v3'; update VIDEOS set title = 'lost' where id = 'v4'");
       shop.awaitEvents(shop.videos, 13);
@@ -331,6 +338,19 @@ class ComparisonTest {
       shop.awaitHealthy();
       assertThat(rig.shown("v4", "videos")).isEqualTo("{'title':'lost'}");
       rig.expectState("videos", "running", "");
+    }
+  }
+
+  @Test
+  void holdForATakedownInAnotherCaseIsNoDifference() throws Exception {
+    try (Shop shop = new Shop("mysql").busy()) {
+      Rig rig = shop.startCompared("");
+      shop.run("insert into VERDICTS values ('V5', 'down')");
+      Rig.eventually(() -> assertThat(shop.served()).doesNotContain("v5"));
+
+      assertThat(ComparedServers.audit(rig)).isEmpty();
+      assertThat(rig.letters("verdicts")).isEmpty();
+      assertThat(shop.served()).doesNotContain("v5");
     }
   }
 
