@@ -108,7 +108,8 @@ public final class Comparer implements Running {
 
   private void repeat(Passes passes, Task.Work work) throws Exception {
     prepared.await();
-    // A backup's rows may still be missing. Later on, the restore waits for the gaps that this ends.
+    // A backup's rows may still be missing. Later on, the restore waits for the gaps that this
+    // ends.
     while (context.configuration().restoring() != Restoring.LOADING) {
       Stopwatch watch = Stopwatch.createStarted();
       try {

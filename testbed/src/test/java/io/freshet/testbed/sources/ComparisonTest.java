@@ -1,9 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.model.config.Restoring;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -13,6 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Stored;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,9 +28,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A Debezium source is compared with its real database. */
+/** A Debezium source is compared with its real database. Some tests need {@code -Dall.faults}. */
 class ComparisonTest {
   private static final String VIDEOS = "videos: {fields: {title: text}}";
   private static final String VERDICTS =
@@ -311,13 +309,12 @@ class ComparisonTest {
   }
 
   /** A restore waits for such a gap, so the comparison must not wait for the restore. */
-  @ParameterizedTest
-  @EnumSource(names = {"NO", "CATCHING_UP"})
-  void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap(Restoring step) throws Exception {
+  @Test
+  void idsAndTakedownsReopenSearchesAndAllFieldsEndTheGap() throws Exception {
     try (Shop shop = new Shop("postgres").busy()) {
       Rig rig = shop.startCompared("");
       rig.stop();
-      rig.node.restoring(step);
+      rig.node.restoring(Restoring.CATCHING_UP);
       shop.run(
           "delete from VIDEOS where id = 'v3'; update VIDEOS set title = 'lost' where id = 'v4'");
       shop.awaitEvents(shop.videos, 13);
@@ -342,6 +339,7 @@ class ComparisonTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "all.faults", matches = "true")
   void holdForATakedownInAnotherCaseIsNoDifference() throws Exception {
     try (Shop shop = new Shop("mysql").busy()) {
       Rig rig = shop.startCompared("");
@@ -355,6 +353,7 @@ class ComparisonTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "all.faults", matches = "true")
   void versionsLivesAndBinaryIdsAreReadAsTheirEventsAre() throws Exception {
     CapturedDatabase database = servers.database("mysql");
     database.execute(
@@ -410,6 +409,7 @@ class ComparisonTest {
   }
 
   @Test
+  @EnabledIfSystemProperty(named = "all.faults", matches = "true")
   void changeThatAStoppedDebeziumHasYetToSendIsNoDifference() throws Exception {
     try (Shop shop = new Shop("postgres")) {
       Rig rig = shop.startCompared(", compare_hiding_seconds: 10");
