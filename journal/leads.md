@@ -124,6 +124,7 @@ These come from reading, unless they say that they were seen.
 | Area | Lead |
 |---|---|
 | Snapshots | If a signal is the first change that PostgreSQL's connector streams, its blocking snapshot looks like a start, and closes searches until it is swept (seen) |
+| Lives | A restore can change whether a new item is hidden while it owes its first link ([seen once](shuffled-histories.md#what-it-found-in-the-new-rules)) |
 | Suggestions | Each shard sends four spellings, so the best of all may be missed |
 | Faults | After a clean failover of PostgreSQL amid other faults, the source was not seen running for three minutes (seen once) |
 | Full disks | With about 105 MiB free, a parent's ban hides its items, but its token does not complete (seen). Revoking a key may fail while the control group's disks are full. `LogCleaner` seems to move damaged records unchecked |

@@ -42,10 +42,17 @@ A third test leaves the lives out, and keeps only the owner's lines in order. It
 | A 404 of an ended life, and a copy of an announcement whose value had come | The item stayed hidden |
 | A 404 under the rules of 0.6.0, the upgrade, and the expiry that the 404 had overtaken | The item was served |
 
+The default is 500 histories for each variant. The last long run had 6,000, or 216,000 in all, and two of them failed:
+
+- One is [an open bug](bugs/404-before-upgrade-drops-late-link.md) of rows that 0.6.0 wrote.
+- In the other, a restore comes between the announcement of a new life's owner and its value, while the old life has a harmless link. The new item then owes its own link.
+  It is served with that link pending, where it is hidden without the restore. The oracle allows both, and the cause was not traced.
+
 ## Wrong guesses, and what it leaves out
 
 - The first oracle demanded that a later ban hides an item whose harmless link a sweep had dropped. A link is dropped when its parent is read, so no rule can make that independent of the order.
   Parents now change only for an id's last item, and not in a history in which that item's link is found missing.
 - Before an upgrade, the owner's lines come in order, since 0.6.0 may already have lost something otherwise.
 - After an upgrade, a late child's ban may hide an item that it would not have hidden in order. Release 0.6.0 kept no trace of a harmless child, so the test allows that.
+  It allows the same for a link with a lookup, since a floor of that release does not say whether a value or a 404 left it.
 - Corrections, counters, derived groups and connectors' events are left to other tests.
