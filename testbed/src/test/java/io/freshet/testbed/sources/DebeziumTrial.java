@@ -193,7 +193,10 @@ final class DebeziumTrial {
     closer.register(doubts::close);
     searches = new JudgedReads(histories, given.contains(Given.LIVES), doubts);
     steps = new JudgedReads(histories, given.contains(Given.LIVES), doubts);
-    String first = lacksLives ? "{owner: a, groups: {a: {fields: {n: long}}}}" : yaml(SOURCES);
+    String first =
+        lacksLives
+            ? "owner: items\ngroups: {items: {%s}}".formatted(groupOf(ITEMS))
+            : yaml(SOURCES);
     cluster = LocalCluster.builder(folder).nodes(1).jvmOptions("-Xmx512m").yaml(first).start();
     closer.register(cluster::close);
     http = new Http(cluster.urls(), Duration.ofSeconds(30));
