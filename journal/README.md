@@ -9,6 +9,20 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
 | [Leads](leads.md) | What is suspected and not yet shown, and what nobody has tried. |
 | [Next steps](next-steps.md) | What each area needs next, and its traps. |
+| **The rules behind the fixes of 0.7.0** | |
+| [The list of known settings](list-of-known-settings.md) | Which of Debezium's settings and tables are accepted? Only those known to give right answers. |
+| [The comparison with the database](comparison-with-the-database.md) | How is a change found that never reached its topic? By reading the table, for good. |
+| [Evidence in rows](evidence-in-rows.md) | What do Debezium's events show by themselves about vanished columns, second rows and transactions? |
+| [Unread events](unread-events.md) | What does a partial or unreadable event do? It hides, and lifts nothing. |
+| [Time zones](time-zones.md) | In which zone does an embargo end? In the one that its field names. |
+| [Exported cells](exported-cells.md) | What is done with respelled ids, marks for no value, and escapes? The import asks. |
+| [Rising cells](rising-cells.md) | How do writes give the same record in every order? What ended items wrote is a set that only rises. |
+| [Shuffled histories](shuffled-histories.md) | How is that tested, and what did the test find? |
+| [Recovery](recovery.md) | How is a lost control group founded anew, with no read going back? |
+| [A failing witness](failing-witness.md) | How do sound nodes return beside a full or hung disk? Its node answers from memory. |
+| [An absent witness](absent-witness.md) | How do two nodes return from a reboot without the third? They pair while it is away. |
+| [Takedowns behind throttled edits](takedowns-behind-throttled-edits.md) | How does a takedown pass edits that wait for room? The connector reads ahead, and only hides. |
+| [Strict checks](strict-checks.md) | Which loosened checks are strict again, and which were changed since? |
 | **The rules behind the fixes of 0.6.0** | |
 | [What hides an item](what-hides-an-item.md) | Which values and absences hide? One definition, which every rule asks. |
 | [One order](one-order.md) | How are lives, versions and units of time compared on every path? |

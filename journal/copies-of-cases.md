@@ -15,6 +15,19 @@ A fix can leave a tester's script without a verdict. These were run as copies.
 
 `LivesModelTest` now predicts which puts without a life are `invalid`. A model that wrote no fix judged it as strict.
 
+## For 0.7.0
+
+| Case | The copy's change |
+|---|---|
+| Every case with a Debezium source | Adds `unchecked: true`, as the refusal names. The cases with real Debezium can instead be given a `database` login |
+| `dropped-mysql-table-keeps-its-rows` | Needs the login |
+| `two-tables-with-equal-ids-overwrite` | The refusal that asks for `shared_ids` counts as right, and the control says `shared_ids: false` |
+| `lost-control-majority-strands-data` | Runs `freshet recover --yes` in place of `freshet vouch` |
+| `replay-drops-deletes`, `replayed-tombstone-kills-newer-item` | They do not wait for the state `running` while a letter names no item, since the source is then `paused` |
+| `known-equal-row-inserted-again-keeps-old-values`, `known-reused-id-around-snapshot-keeps-old-values`, `naming-a-life-unmarks-old-items-values`, `mysql-reinsert-loses-other-groups` | They add a group beside an owner without lives, which is now refused. So they do that on 0.6.0, and then upgrade. `debezium-resent-delete` has the same set-up, and no copy |
+
+The models that wrote the fixes made these copies. No other has checked the last four rows.
+
 ## Cases without a verdict
 
 One run of all 383 scripts, on builds from the middle of the work on 0.6.0, gave 369 right and none that showed its bug. Besides five of those above, these gave no verdict, and have no copy yet.

@@ -7,23 +7,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. | [Case](../../testbed/open-bugs/connectors/404-after-delete-drops-late-expiry/show.py) |
-| 2 | [early-value-drops-late-expiry](early-value-drops-late-expiry.md) | If a life's value and its delete both come before its owner's row, that life's later expiry does not bind the next item. Late lines of children also still depend on their order. | [Case](../../testbed/open-bugs/core/early-value-drops-late-expiry/show.py) |
-| 2 | [harmless-late-link-stays](harmless-late-link-stays.md) | With two hops, an earlier item's link to a harmless parent stays if that has no second parent, so a later ban of it hides the new item. | [Case](../../testbed/open-bugs/core/harmless-late-link-stays/show.py) |
-| 2 | [one-full-disk-blocks-reboot-of-all](one-full-disk-blocks-reboot-of-all.md) | If all three nodes reboot while one disk has no free byte, the two sound nodes serve nothing. Nothing is lost. | [Case](../../testbed/open-bugs/core/one-full-disk-blocks-reboot-of-all/show.py) |
-| 2 | [protobuf-new-branch-lifts-takedown](protobuf-new-branch-lifts-takedown.md) | An event with a new branch of a Protobuf `oneof` lifts a takedown, where the same JSON is a dead letter. | [Case](../../testbed/open-bugs/connectors/protobuf-new-branch-lifts-takedown/show.py) |
-| 2 | [twice-reused-id-loses-table-row](twice-reused-id-loses-table-row.md) | If an id is used again twice before its row of PostgreSQL is read, the last item lacks a group with a link or a time of `serve` until the audit, so a ban misses it. | [Case](../../testbed/open-bugs/connectors/twice-reused-id-loses-table-row/show.py) |
-| 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. | [Case](../../testbed/open-bugs/connectors/unreadable-delete-and-insert-ends-item/show.py) |
-| 2 | [unreadable-truncation-is-never-carried-out](unreadable-truncation-is-never-carried-out.md) | A truncation that became a dead letter because the schema registry lacked its schema is never carried out, so its rows stay served. | [Case](../../testbed/open-bugs/connectors/unreadable-truncation-is-never-carried-out/show.py) |
-| 3 | [registry-outage-stops-known-schemas](registry-outage-stops-known-schemas.md) | A change of configuration forgets the known schemas, so the source then stops while the registry is down. Replies say so. | [Case](../../testbed/open-bugs/connectors/registry-outage-stops-known-schemas/show.py) |
-| 3 | [throttled-edit-holds-connectors-takedown](throttled-edit-holds-connectors-takedown.md) | With under 256 MiB of free disk, a connector's takedown waits behind its throttled edits until there is room. Replies say so. | [Case](../../testbed/open-bugs/connectors/throttled-edit-holds-connectors-takedown/show.py) |
+| 2 | [404-before-upgrade-drops-late-link](404-before-upgrade-drops-late-link.md) | If release 0.6.0 kept an item's link beside a lookup's 404, a late link below that 404 still loses after the upgrade, so its parent's ban or expiry misses the item. | Its file names it |
 
 ## Limits
 
 | Rank | Bug | What happened |
 |---|---|---|
 | 2 | [joined-csv-header-among-word-ids](joined-csv-header-among-word-ids.md) | In joined CSV files, a later header that shares only the id's name and moves or respells it, such as `verdict,id` after ids that are words, is imported as a row, and the rows below it are misread. |
-| 2 | [mariadb-settings-lose-takedowns-unmarked](mariadb-settings-lose-takedowns-unmarked.md) | With `log_bin_compress`, a cascade or an XA transaction that is rolled back, the topic differs from the database, and no reply says so. |
 
 ## Fixed
 
@@ -32,6 +22,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [aborted-transaction-ends-first-read](aborted-transaction-ends-first-read.md) | A crash of an exactly-once Connect ended a first read. |
 | 1 | [added-partition-revives-deleted-rows](added-partition-revives-deleted-rows.md) | On a Debezium topic that had been given more partitions, deleted rows were served for good. |
 | 1 | [added-topic-never-read](added-topic-never-read.md) | A topic that was added to a Kafka source was never read. |
+| 1 | [aged-owner-topic-serves-a-fraction](aged-owner-topic-serves-a-fraction.md) | A new cluster on a topic of Debezium's that retention had cut served 2 of 1,000 items, and called itself healthy. |
 | 1 | [altered-child-table-loses-changes](altered-child-table-loses-changes.md) | After `ALTER COLUMN TYPE` on a child table under load, its changes from around that moment are missing until the new snapshot has ended, and a deleted block then stays. |
 | 1 | [announced-delete-drops-announced-ban](announced-delete-drops-announced-ban.md) | A ban or a takedown that was announced and never read was lost when its row's delete followed, in every ordinary order of events. |
 | 1 | [announcement-swallows-ban](announcement-swallows-ban.md) | With `serve_stale`, a creator's ban that was followed at once by an announcement never reached its items. |
@@ -47,6 +38,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [batch-upsert-closes-searches](batch-upsert-closes-searches.md) | One statement of MySQL or MariaDB that made the same change to a row twice closed all searches. |
 | 1 | [changed-id-leaves-old-item-served](changed-id-leaves-old-item-served.md) | With the id outside the key and no old rows, an update of the id left the old item served for good. |
 | 1 | [changes-end-first-read-early](changes-end-first-read-early.md) | If an incremental snapshot filled a topic of takedowns, streamed changes ended its first read early. Taken-down items were then served in unmarked replies. |
+| 1 | [changes-kept-from-debezium-stay-unnoticed](changes-kept-from-debezium-stay-unnoticed.md) | A takedown or a delete that never reached Debezium's topic stayed served, in unmarked replies. |
 | 1 | [child-keys-of-two-tables-collide](child-keys-of-two-tables-collide.md) | Children of two tables with equal keys overwrote each other, which lifted a block. |
 | 1 | [child-row-before-creation](child-row-before-creation.md) | Under a reused id, another table's row was dropped if it was written before the owner's, even in the same transaction. |
 | 1 | [children-are-dead-letters-during-upgrade](children-are-dead-letters-during-upgrade.md) | Every event of a Debezium child table became a dead letter, if its source had started on 0.6.0 before `upgrade finish`. |
@@ -91,6 +83,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [export-from-before-gap-ends-it](export-from-before-gap-ends-it.md) | A complete import ended a gap that had opened after its export, so a lost takedown's item was served under a healthy status. No release had this bug. |
 | 1 | [facet-on-many-keywords-kills-node](facet-on-many-keywords-kills-node.md) | One facet or sort on a keyword field with many distinct values ran a node out of heap. |
 | 1 | [failed-connector-hidden-by-running-one](failed-connector-hidden-by-running-one.md) | A running connector vouched for a failed one's topic. |
+| 1 | [failed-debezium-leaves-replies-unmarked](failed-debezium-leaves-replies-unmarked.md) | While Debezium's task had failed, takedowns were served in unmarked replies, and the cluster was healthy. |
 | 1 | [failed-merge-keeps-disk-full](failed-merge-keeps-disk-full.md) | A merge filled the disk and left its files, so no write or takedown passed again. |
 | 1 | [failing-log-looks-healthy](failing-log-looks-healthy.md) | A node whose every fsync failed counted as a sound voter: `status` was healthy, and the next orderly restart stopped all writes. |
 | 1 | [fan-out-ignores-room](fan-out-ignores-room.md) | The copies of parents reached their items with no check of room, so 100 acknowledged lines ran a node out of heap, again after a restart. |
@@ -105,6 +98,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [foreign-gateway-writes](foreign-gateway-writes.md) | A node of another cluster was not refused by staging, so its writes were acknowledged into the wrong shards. |
 | 1 | [former-prefix-offset-ends-first-read](former-prefix-offset-ends-first-read.md) | An offset that a deleted connector had left ended a first read. |
 | 1 | [full-disk-deletes-search-index](full-disk-deletes-search-index.md) | A full disk made a search replica delete its sound index, so a node with the only copy stopped serving reads. |
+| 1 | [generated-column-lifts-takedown](generated-column-lifts-takedown.md) | Through Debezium, any update emptied a generated column of PostgreSQL, and so served soft-deleted rows. |
 | 1 | [harmless-debt-lifts-far-ban](harmless-debt-lifts-far-ban.md) | Editing and then deleting a creator served the videos of her banned network. |
 | 1 | [history-row-of-table-created-later](history-row-of-table-created-later.md) | In a system-versioned table of MariaDB that was created while Debezium streamed, an update was undone by its history row. |
 | 1 | [history-row-undoes-takedown-on-mariadb](history-row-undoes-takedown-on-mariadb.md) | In a system-versioned table of MariaDB, an update was undone by its history row. |
@@ -133,11 +127,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [lossless-mysql-failover-closes-searches](lossless-mysql-failover-closes-searches.md) | A failover of MySQL that lost nothing closed all searches, and one that lost changes could open no gap. |
 | 1 | [lossy-mariadb-failover-opens-no-gap](lossy-mariadb-failover-opens-no-gap.md) | A failover of MariaDB that had lost a transaction opened no gap, so a taken-down item was served unmarked. |
 | 1 | [lost-tail-drops-later-deletes](lost-tail-drops-later-deletes.md) | After a broker had lost the end of a partition, deletes at the offsets that it used again were dropped in silence. Release 0.3.0 did not have this. |
+| 1 | [mariadb-uuid-ending-in-zero-misses-takedown](mariadb-uuid-ending-in-zero-misses-takedown.md) | With MariaDB's `uuid` type, every change of one row in 256 went to another id. |
 | 1 | [marks-stall-shard](marks-stall-shard.md) | One legal text with a long run of combining marks stopped its shard's index for minutes, takedowns included. |
 | 1 | [mixed-cluster-serves-held-delete](mixed-cluster-serves-held-delete.md) | During an upgrade from 0.5.0, an item stayed served for up to five minutes after Debezium's delete, with no mark. |
 | 1 | [move-of-reused-id-drops-other-groups](move-of-reused-id-drops-other-groups.md) | An item whose id had been used before lost its other groups in a move, if the insert was read first. |
 | 1 | [moved-child-stays-with-former-item](moved-child-stays-with-former-item.md) | After a crash, a child that had moved was on both items. |
 | 1 | [moved-slot-after-crash](moved-slot-after-crash.md) | A slot that was advanced while Freshet was down, after a crash or a full stop, was not noticed, and the skipped changes were lost. |
+| 1 | [mysql-id-in-other-case-misses-takedown](mysql-id-in-other-case-misses-takedown.md) | A takedown whose id differed from its item's in case hid nothing, though the database joins the two. |
 | 1 | [new-cluster-skips-events-of-named-group](new-cluster-skips-events-of-named-group.md) | A new cluster with a named `group.id` started at the old cluster's offsets, and missed every earlier takedown. |
 | 1 | [new-hide-rule-misses-stored-spellings](new-hide-rule-misses-stored-spellings.md) | A `hide_when` that was added, or brought back by a rollback, missed stored takedowns in another case. |
 | 1 | [new-lifes-takedown-loses-to-old-approval](new-lifes-takedown-loses-to-old-approval.md) | A new item's takedown lost to the old item's approval, which had named no life. |
@@ -153,6 +149,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [parquet-json-list-becomes-one-keyword](parquet-json-list-becomes-one-keyword.md) | A Parquet column of the JSON type was stored in a keyword field as its raw text, so `["blocked"]` hid nothing, and lifted a takedown. |
 | 1 | [parquet-nested-name-shadows-column](parquet-nested-name-shadows-column.md) | A Parquet struct member with a wanted column's name was read in its place, so data was dropped or the file refused. |
 | 1 | [partition-column-left-empty](partition-column-left-empty.md) | A folder such as `state=taken_down/part-0.parquet` imported with exit 0 and no `state`, so the item was served. |
+| 1 | [partitioned-table-never-changes](partitioned-table-never-changes.md) | Through Debezium, a partitioned table of PostgreSQL was loaded once, and its changes never arrived. |
 | 1 | [patch-outgrows-limits](patch-outgrows-limits.md) | `patch` grew a group past every size limit, until the nodes ran out of heap. |
 | 1 | [pooled-lookups-swap-answers](pooled-lookups-swap-answers.md) | Behind PgBouncer in transaction mode one SQL lookup got another's rows, so blocked items were served. |
 | 1 | [protobuf-entries-change-shape-and-lift-takedown](protobuf-entries-change-shape-and-lift-takedown.md) | The first fix for Protobuf lists of entries turned an object into an array, so a path into it emptied and lifted a takedown. |
@@ -196,6 +193,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [second-citext-table-lifts-takedowns](second-citext-table-lifts-takedowns.md) | Mapping a second table with a `citext` id renamed every item, which lifted takedowns and lost the values of other writers. |
 | 1 | [second-index-exhausts-heap](second-index-exhausts-heap.md) | A change of configuration ran a well-filled node out of heap, and again after a restart. |
 | 1 | [second-index-skips-pages](second-index-skips-pages.md) | If a node was short of memory for a moment while it built a second index, that index could lack most rows and still be taken for whole. |
+| 1 | [second-row-of-an-id-lifts-takedown](second-row-of-an-id-lifts-takedown.md) | Through Debezium, deleting one of an item's two takedowns lifted both. |
 | 1 | [short-headers-exhaust-heap](short-headers-exhaust-heap.md) | About 1,300 connections with legal headers, and no key, ran a node out of heap. |
 | 1 | [skipped-lifes-approval-serves-next-item](skipped-lifes-approval-serves-next-item.md) | After any change of configuration, one life's approval served a later item. |
 | 1 | [snapshot-chunk-kills-nodes](snapshot-chunk-kills-nodes.md) | The snapshot of a table whose later rows are larger ran node after node out of heap. |
@@ -207,6 +205,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [sql-lookup-floods-connections](sql-lookup-floods-connections.md) | A SQL lookup whose queries timed out took every connection of the source's database. |
 | 1 | [sweep-lifts-embargo](sweep-lifts-embargo.md) | A sweep or a truncation emptied a time of `serve`, so embargoed and expired items were served. |
 | 1 | [table-added-to-connector-counts-as-empty](table-added-to-connector-counts-as-empty.md) | A table of takedowns that was added to a running connector passed as empty, and its takedowns were served unmarked. |
+| 1 | [table-taken-out-of-connector-is-unnoticed](table-taken-out-of-connector-is-unnoticed.md) | A table that was dropped from `table.include.list` lost all its changes, and counted as current. |
+| 1 | [transform-of-other-table-closes-searches](transform-of-other-table-closes-searches.md) | A transform that a predicate kept to another table closed all searches. |
 | 1 | [truncate-lifts-owed-takedown](truncate-lifts-owed-takedown.md) | `TRUNCATE` lifted a takedown that was a dead letter, with no pause. |
 | 1 | [truncations-keep-cluster-closed](truncations-keep-cluster-closed.md) | After a lost slot, a small table that was truncated now and then kept all searches closed. |
 | 1 | [two-copies-never-heal](two-copies-never-heal.md) | With two staging copies, one damaged byte on one disk stopped the shard for good, though the other copy was whole. |
@@ -226,6 +226,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-close-drops-accepted-changes](writer-close-drops-accepted-changes.md) | `ChangeWriter.close()` returned normally after dropping changes that other threads had written while it flushed. |
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 1 | [writers-given-up-patch-lifts-later-takedown](writers-given-up-patch-lifts-later-takedown.md) | A patch that a Java writer had given up landed after that writer's later takedown, and lifted it. |
+| 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. |
 | 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together ended an unread embargo. |
 | 2 | [404-ends-late-expiry-of-deleted-item](404-ends-late-expiry-of-deleted-item.md) | A lookup's 404 ended an expiry that had come after its item's delete, so the id's next item was served. |
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turned a whole backlog of updates into dead letters that no replay mended. |
@@ -250,6 +251,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [atomic-write-parts-at-a-tombstone](atomic-write-parts-at-a-tombstone.md) | On a deleted id, a wrong `expect` was answered `deleted` and guarded nothing. A line that stood before its item's creation was lost, and its resend made the whole write `invalid`. |
 | 2 | [audit-during-restore-lifts-takedown](audit-during-restore-lifts-takedown.md) | The background audit of a lookup ran while `restore` loaded, and its writes kept the backup's takedowns out for good. |
 | 2 | [audit-of-lagging-replica-hides-new-life](audit-of-lagging-replica-hides-new-life.md) | The audit took an earlier life's row for a missed change, and hid a sound item. |
+| 2 | [audit-of-large-table-takes-a-year](audit-of-large-table-takes-a-year.md) | The audit of a PostgreSQL table read 20 values a second, so a pass over 900 million rows took over a year. |
 | 2 | [audit-passes-lookup-rows-it-cannot-compare](audit-passes-lookup-rows-it-cannot-compare.md) | `audit --sources` passed while a SQL lookup held takedowns that were served. |
 | 2 | [audit-repair-tears-a-transaction](audit-repair-tears-a-transaction.md) | While the audit repaired an item's children, a child's delete could show before the rest of its transaction. |
 | 2 | [avro-times-misread-in-unions](avro-times-misread-in-unions.md) | Avro's dates and times lost their types inside a union of several branches, or a map. |
@@ -309,7 +311,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [creation-reuses-served-version](creation-reuses-served-version.md) | After a corrected import, a new item could be served at the very version at which the deleted one had shown other content. |
 | 2 | [csv-array-of-one-stored-literally](csv-array-of-one-stored-literally.md) | In CSV, PostgreSQL's array `{taken_down}` and Spark's `[taken_down]` were stored as those very keywords with exit 0, so `hide_when` missed them. |
 | 2 | [csv-header-quote-swallows-rows](csv-header-quote-swallows-rows.md) | An unclosed quote in a CSV header swallowed the rows up to a later quote, and the import exited with 0. |
+| 2 | [csv-id-with-point-misses-takedown](csv-id-with-point-misses-takedown.md) | A CSV file whose ids were written as `101.0` was imported under those ids, so its takedowns hid nothing. |
 | 2 | [csv-joined-files-misread](csv-joined-files-misread.md) | In joined CSV files, a repeated header that differed at all became an item, and the rows after it were misread. |
+| 2 | [csv-null-marks-and-escapes-stored-as-text](csv-null-marks-and-escapes-stored-as-text.md) | In CSV, `\N` and `NULL` became keywords, and the escapes of PostgreSQL's text format stayed in the text. |
 | 2 | [csv-one-cell-multiplies-by-1000](csv-one-cell-multiplies-by-1000.md) | One cell with a decimal comma made a comma-separated file's `4.125` mean 4125. |
 | 2 | [csv-utf16-without-mark-imported-as-garbage](csv-utf16-without-mark-imported-as-garbage.md) | A UTF-16 CSV without a byte-order mark was imported under garbled ids, with exit 0. |
 | 2 | [cursor-after-long-to-timestamp](cursor-after-long-to-timestamp.md) | A cursor skipped all further items, or repeated them, after its sort field changed from `long` to `timestamp`. |
@@ -319,6 +323,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
 | 2 | [damaged-record-stops-erasure](damaged-record-stops-erasure.md) | One damaged record stopped erasure on every node. |
 | 2 | [dead-letters-counted-as-none](dead-letters-counted-as-none.md) | While one shard had no leader, a source's dead letters were counted as 0, and the console said "None. Every event could be used." |
+| 2 | [debezium-edit-lifts-http-takedown](debezium-edit-lifts-http-takedown.md) | An unrelated edit through Debezium lifted a takedown that had come over HTTP. |
 | 2 | [debezium-hstore-placeholder-stored](debezium-hstore-placeholder-stored.md) | Debezium's placeholder for an unchanged `hstore` replaced the stored value. |
 | 2 | [debezium-incremental-snapshot-hides-all](debezium-incremental-snapshot-hides-all.md) | With `source.lsn` as the version, a Debezium incremental snapshot took every item out of search. |
 | 2 | [debezium-key-change-loses-large-value](debezium-key-change-loses-large-value.md) | After a change of key, Debezium's placeholder was filled from the new id's former row. |
@@ -340,6 +345,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [discard-all-unmarks-lost-deletes](discard-all-unmarks-lost-deletes.md) | `discard --all` answered a sweep's unseen question. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
 | 2 | [discard-cancels-approved-truncation](discard-cancels-approved-truncation.md) | If an operator resumed a Kafka source and discarded its truncation's letter within 2 s, the truncated rows stayed served, and the cluster was healthy. |
+| 2 | [disk-lost-twice-wedges-group](disk-lost-twice-wedges-group.md) | If one node lost its disk again just as its new replica got its vote, the group never had a leader again, though two sound nodes held everything. |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords exhausted a heap of 256 MB or less before the node throttled. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
 | 2 | [drain-counts-dead-nodes-status-healthy](drain-counts-dead-nodes-status-healthy.md) | `drain` counted dead nodes as room, and `status` then said Healthy while every shard had a dead copy. |
@@ -348,10 +354,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [drain-of-last-lookup-node](drain-of-last-lookup-node.md) | The last node that made lookups could be drained, and announced items then stayed hidden. |
 | 2 | [drained-seed-captures-new-cluster](drained-seed-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if a former founder's emptied machine was a seed of the new one. |
 | 2 | [dropped-events-leave-takedown-served](dropped-events-leave-takedown-served.md) | When Kafka has dropped events unread, a takedown or a delete among them is not in force until an operator loads the group again. |
+| 2 | [dropped-mysql-table-keeps-its-rows](dropped-mysql-table-keeps-its-rows.md) | After a dump was loaded over a MySQL table, the rows that the dump lacked stayed served. |
 | 2 | [earlier-sweep-beats-later-fenced-takedown](earlier-sweep-beats-later-fenced-takedown.md) | An earlier complete import's sweep made a later export's takedown lose. |
 | 2 | [early-insert-of-reused-id-dropped](early-insert-of-reused-id-dropped.md) | If an id is used again, and Kafka delivers its row of a group that cannot hide before the item's creation, that row is dropped with no dead letter. |
 | 2 | [early-placeholder-dropped-without-letter](early-placeholder-dropped-without-letter.md) | Debezium's update with a placeholder was dropped with no letter, if it was made after its item's delete and read before the id's next creation. |
 | 2 | [early-row-notice-goes-back](early-row-notice-goes-back.md) | The feed's versions went back for a row that came before its item. |
+| 2 | [early-row-on-tombstone-notices-owner](early-row-on-tombstone-notices-owner.md) | A row that met a tombstone gave the owner group a notice at that row's version, so the owner's notices went back and a follower of the feed missed the new item. |
+| 2 | [early-value-drops-late-expiry](early-value-drops-late-expiry.md) | If a life's value and its delete both come before its owner's row, that life's later expiry does not bind the next item. Late lines of children also still depend on their order. |
 | 2 | [edits-spend-takedown-reserve](edits-spend-takedown-reserve.md) | Edits that widened the index's columns spent the reserve, and from then on every takedown that added a value was `throttled`. |
 | 2 | [edits-widen-columns-past-heap](edits-widen-columns-past-heap.md) | Where many numeric fields held nearly equal values, a few edits to very different ones could run a search node out of heap. |
 | 2 | [empty-s3-page-hides-delta-log](empty-s3-page-hides-delta-log.md) | An empty page of a listing hid a Delta table's log, so deleted rows were imported. |
@@ -382,6 +391,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [garbled-debezium-takedown-served](garbled-debezium-takedown-served.md) | A Debezium event that could not be read did not withhold its item, although its key named it. |
 | 2 | [generated-text-from-under-takedown](generated-text-from-under-takedown.md) | If a generated field came from a column that is not mapped, an edit took that field from a later row, so text written under another table's takedown was served until the stream reached the takedown. |
 | 2 | [gzip-damaged-member-ends-import](gzip-damaged-member-ends-import.md) | One damaged bit between the members of a gzip file ended the import there, with exit 0. |
+| 2 | [harmless-late-link-stays](harmless-late-link-stays.md) | With two hops, an earlier item's link to a harmless parent stays if that has no second parent, so a later ban of it hides the new item. |
 | 2 | [heap-shares-exceed-the-heap](heap-shares-exceed-the-heap.md) | The bounds on what a node holds added up to more than its heap. |
 | 2 | [held-delete-lets-hidden-item-flash](held-delete-lets-hidden-item-flash.md) | A transaction that deleted a taken-down item and then changed its verdict, or deleted a required row and then inserted its item, served the item for a moment. |
 | 2 | [hidden-row-flashes](hidden-row-flashes.md) | A row that was inserted as hidden was served for a moment, if its table fed the hiding group apart from the owner. |
@@ -406,6 +416,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [inherited-release-passes-edit](inherited-release-passes-edit.md) | If a PostgreSQL table was replaced or rewritten, and a takedown was lifted before the connector had begun the new snapshot, the item's old text was served until the snapshot reached it. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
 | 2 | [invalid-atomic-write-lands-later](invalid-atomic-write-lands-later.md) | A late copy of an atomic write that was answered `invalid` was applied, and lifted a takedown. |
+| 2 | [item-served-before-takedown-of-its-transaction](item-served-before-takedown-of-its-transaction.md) | Through Debezium, an item that was inserted together with its takedown was served, unmarked, until that arrived. |
 | 2 | [item-without-inputs-never-derived](item-without-inputs-never-derived.md) | An item that was created without a derivation's inputs was never derived; with `required` it was hidden for good. Also found as `restore-skips-derivation-without-input`. |
 | 2 | [joined-csv-header-above-codes](joined-csv-header-above-codes.md) | In joined CSV files with numbered ids, a later header `rank,name,ID` above `1,Germany,DE` was imported as a row, and the rows below it were misread. |
 | 2 | [joined-csv-header-in-other-case](joined-csv-header-in-other-case.md) | In joined CSV files, a later header that shared only the id's name, and spelt it `ID` or moved it, was stored as a row, and its rows lifted takedowns. |
@@ -433,6 +444,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [large-transaction-empties-reused-id](large-transaction-empties-reused-id.md) | A transaction that inserted an item under a deleted id, and reloaded a second table of over 20,000 rows, left the item without its row there. |
 | 2 | [late-after-first-load](late-after-first-load.md) | On a new cluster under heavy traffic, a get of an acknowledged item took over 5 s, while hardly any request was refused. |
 | 2 | [late-child-of-deleted-item-stalls-cluster](late-child-of-deleted-item-stalls-cluster.md) | One late child of a deleted item with a long list held every replica's loop. No release had this. |
+| 2 | [late-children-depend-on-order](late-children-depend-on-order.md) | Late lines of a deleted item's children bound the next item by their order of arrival, so a ban was missed or a lifted one stayed. |
 | 2 | [late-copy-lands-on-new-item](late-copy-lands-on-new-item.md) | A line with a version that was answered `deleted` lands on the new item, if a delayed copy of it arrives after a creation that came in another request. |
 | 2 | [late-copy-undoes-correction](late-copy-undoes-correction.md) | A late copy of a put with a mistyped version undid its correction and every write since, takedowns too, and froze the group again. |
 | 2 | [late-delete-ends-later-takedowns-hold](late-delete-ends-later-takedowns-hold.md) | If Debezium's delete of an earlier row was read after a later row's garbled takedown, and the rows' versions start again, the item was served. |
@@ -449,6 +461,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
 | 2 | [left-out-copy-never-comes-after-split](left-out-copy-never-comes-after-split.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, if a split had moved the parent meanwhile. |
 | 2 | [left-out-copy-starved](left-out-copy-starved.md) | Where several items are too large for the copies of large parents, one of them could stay hidden after it shrank. |
+| 2 | [lifted-expiry-hides-next-item](lifted-expiry-hides-next-item.md) | If an expired value, its item's delete and a later value without an expiry all came before the owner's row, the id's next item stayed hidden. |
 | 2 | [lifted-takedown-hides-next-life-after-snapshot](lifted-takedown-hides-next-life-after-snapshot.md) | An item stayed hidden for good by its predecessor's takedown, though the database had deleted that row. |
 | 2 | [linked-version-grows-for-ever](linked-version-grows-for-ever.md) | After a field was filled or corrected, a linked group's version gained a part with every change of the parent. |
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
@@ -467,15 +480,18 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [loosening-change-reveals-without-yes](loosening-change-reveals-without-yes.md) | A loosening change of configuration revealed, with no yes, an item that was hidden during its build. |
 | 2 | [lossy-debezium-settings-pass](lossy-debezium-settings-pass.md) | A running source never looked for the settings that lose truncations and NULLs. |
 | 2 | [lost-commit-hides-lost-events](lost-commit-hides-lost-events.md) | A broker that lost a partition's end together with the group's last commit, while the connector was down, left no gap. |
+| 2 | [lost-control-majority-strands-data](lost-control-majority-strands-data.md) | With two control disks lost, sound data nodes acknowledged writes that could be neither searched nor backed up. |
 | 2 | [lost-delete-keeps-other-writers-value](lost-delete-keeps-other-writers-value.md) | If Debezium lost an item's delete and the id was used again, the new item showed the values that other writers had given the old one, in unmarked replies. |
 | 2 | [machine-lost-at-founding](machine-lost-at-founding.md) | A machine that was lost during the first placement left its shards unstarted. |
 | 2 | [many-parents-in-one-entry](many-parents-in-one-entry.md) | A round with many large parents, or a split's last fill with large dead letters, could pass the 8 MiB of a log entry and stop its leader. |
 | 2 | [many-shards-direct-memory](many-shards-direct-memory.md) | A node with over about 170 search replicas stopped for want of direct memory after a few small edits. |
 | 2 | [mapped-read-error-stops-node](mapped-read-error-stops-node.md) | A read error under a mapped index file stopped the whole node. |
+| 2 | [mariadb-settings-lose-takedowns-unmarked](mariadb-settings-lose-takedowns-unmarked.md) | With `log_bin_compress`, a cascade or an XA transaction that was rolled back, the topic differed from the database, and no reply said so. |
 | 2 | [mass-ban-takes-later-verdict](mass-ban-takes-later-verdict.md) | A takedown of many items by a generated column was staged with the verdict of its later release, so text from under it was served for a moment. |
 | 2 | [mass-update-then-delete-bans-items](mass-update-then-delete-bans-items.md) | If over 20,000 parents with a generated column were updated and then deleted, or the connector restarted in between, their items stayed hidden, though none was banned. |
 | 2 | [merge-exhausts-small-heap](merge-exhausts-small-heap.md) | A node with a small heap and millions of small items ran out of heap before it throttled. |
 | 2 | [merged-source-respells-ids](merged-source-respells-ids.md) | If a PostgreSQL source that had run before took over the tables of another, as in a merge or the rollback of a rename, their `citext` ids were respelled with no question asked, which lifted takedowns. |
+| 2 | [migration-without-events-leaves-old-values](migration-without-events-leaves-old-values.md) | Through Debezium, a migration that rewrote a column left the old values served for good. |
 | 2 | [missing-topic-counts-as-read](missing-topic-counts-as-read.md) | A misspelt topic of takedowns counted as read. |
 | 2 | [missing-topic-stalls-truncation](missing-topic-stalls-truncation.md) | While one of a source's topics was missing, a truncation in another was not carried out, and its rows stayed served. |
 | 2 | [mistyped-owner-life-cannot-be-mended](mistyped-owner-life-cannot-be-mended.md) | After one mistyped life in the owner, every edit and the delete were dropped. |
@@ -498,6 +514,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [new-takedown-table-unmarked](new-takedown-table-unmarked.md) | For some seconds after a table was added to a source, replies did not name it. |
 | 2 | [newer-life-overtakes-throttled-lines](newer-life-overtakes-throttled-lines.md) | A hidden item of a newer life passed its request's throttled lines, and was then served with the old item's approval. |
 | 2 | [next-item-forgets-refused-row](next-item-forgets-refused-row.md) | If another writer used an id again, the new item lacked its rows of PostgreSQL, and was not pending, until the audit passed. |
+| 2 | [next-lifes-404-drops-late-takedown](next-lifes-404-drops-late-takedown.md) | If a lookup's 404 for the next item came before the deleted item's takedown, the next item was served. |
 | 2 | [next-lifes-input-lifts-verdict](next-lifes-input-lifts-verdict.md) | The next item's captions were classified, and their verdict served the old item. |
 | 2 | [no-spare-slot-drops-unread-changes](no-spare-slot-drops-unread-changes.md) | With no room to copy its slot, a new epoch dropped unread changes and opened no gap. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
@@ -508,12 +525,17 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [old-spelling-hides-nothing](old-spelling-hides-nothing.md) | After an upgrade from 0.4.0, takedowns in padded, caseless, `SET` or JSON columns were not in force until a snapshot. |
 | 2 | [old-value-survives-new-life-during-build](old-value-survives-new-life-during-build.md) | While a `hide_when` was being added, a new life kept the old item's value. |
 | 2 | [older-imports-marks-keep-deleted-item](older-imports-marks-keep-deleted-item.md) | A complete import ended a gap and kept a deleted item, because an older export had marked it. |
+| 2 | [older-line-passes-refused-version](older-line-passes-refused-version.md) | Without lives, an older line of a deleted item lifted the expiry or the ban that its newest line had left to the next item. |
+| 2 | [older-version-lifts-takedown](older-version-lifts-takedown.md) | An older write won against a version that looked like PostgreSQL's, which lifted a takedown or revived a deleted item. |
+| 2 | [omitted-field-lifts-takedown](omitted-field-lifts-takedown.md) | An event or a lookup's reply that left out a field which can hide lifted its takedown, embargo, expiry or ban. |
 | 2 | [one-bad-result-fails-whole-batch](one-bad-result-fails-whole-batch.md) | One `NaN` in a deriver's reply failed its whole batch, so good inputs stayed pending for minutes. |
 | 2 | [one-damaged-record-drops-every-copy](one-damaged-record-drops-every-copy.md) | One damaged byte was copied to every search replica, and one search then dropped them all. |
+| 2 | [one-full-disk-blocks-reboot-of-all](one-full-disk-blocks-reboot-of-all.md) | If all three nodes reboot while one disk has no free byte, the two sound nodes serve nothing. Nothing is lost. |
 | 2 | [one-unfit-reply-keeps-searches-closed](one-unfit-reply-keeps-searches-closed.md) | One unfit reply of a lookup kept a gap open for good. |
 | 2 | [one-upgraded-node-stops-the-others](one-upgraded-node-stops-the-others.md) | One node that was started with a newer release was not refused, and stopped the other two, again at each start. |
 | 2 | [only-wrong-copy-deleted](only-wrong-copy-deleted.md) | A search copy that the audit found wrong was deleted before any replacement existed, and wrong copies went on answering if the shard had no other. |
 | 2 | [open-transaction-looks-like-empty-topic](open-transaction-looks-like-empty-topic.md) | A topic that began with an open transaction counted as empty, and so as read. |
+| 2 | [order-around-404-matters](order-around-404-matters.md) | Around a lookup's 404, some orders of arrival left an item hidden though its takedown had been lifted, or dropped a late value. |
 | 2 | [other-block-lifts-standing-block](other-block-lifts-standing-block.md) | An unrelated block lifted a standing one. No release had this bug. |
 | 2 | [outdated-verdict-skips-the-yes](outdated-verdict-skips-the-yes.md) | A change that dropped a takedown needed no yes while another group's outdated value hid the item too, and the item was served once the newer value came. |
 | 2 | [outdated-yes-is-sent-again](outdated-yes-is-sent-again.md) | The client sent an outdated yes again with a new revision, so a held `resume` lifted a later takedown. |
@@ -538,11 +560,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [protobuf-list-of-entries-loses-values](protobuf-list-of-entries-loses-values.md) | A Protobuf list of messages whose name ends in `Entry` lost all but the last value of each key. |
+| 2 | [protobuf-new-branch-lifts-takedown](protobuf-new-branch-lifts-takedown.md) | An event with a new branch of a Protobuf `oneof` lifts a takedown, where the same JSON is a dead letter. |
 | 2 | [purged-history-deletes-item-after-restore](purged-history-deletes-item-after-restore.md) | After a restore, MariaDB's `DELETE HISTORY` could delete a living item. |
 | 2 | [qualified-list-separator-lifts-takedown](qualified-list-separator-lifts-takedown.md) | An import with `--list-separator 'mod.labels=|'` split no list, so `blocked|spam` was stored as one keyword and lifted a takedown. |
 | 2 | [query-has-no-detour](query-has-no-detour.md) | With fewer than three search copies, a gateway whose link to the only replica at the cut was cut failed its queries for that shard. |
 | 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited. |
 | 2 | [reads-go-back-by-outside-clocks](reads-go-back-by-outside-clocks.md) | Behind a snapshot a row could show an older change, if the database's clock was ahead of Kafka Connect's, or its partition began with a later snapshot. |
+| 2 | [reboot-beside-hung-disk-stops-writes](reboot-beside-hung-disk-stops-writes.md) | A node that rebooted while a peer's disk hung waited for that disk, so the cluster took no writes. |
 | 2 | [recreation-in-same-life-forgets-floors](recreation-in-same-life-forgets-floors.md) | An item that was created again in its old life forgot its floors, so an older write lifted its embargo. |
 | 2 | [refused-atomic-write-applies-later](refused-atomic-write-applies-later.md) | The Java client's first copy of a refused atomic write waited in a paused gateway, and its `add` counted twice. |
 | 2 | [refused-atomic-writes-exhaust-heap](refused-atomic-writes-exhaust-heap.md) | Refused atomic writes stayed on the heap without bound, and killed a shard's replicas together. No release had this. |
@@ -556,12 +580,13 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [release-overtakes-mended-title](release-overtakes-mended-title.md) | A transaction that mended a title, lifted its takedown, and touched the row again could serve the old title without the takedown. |
 | 2 | [renamed-source-after-finish-changes-unit](renamed-source-after-finish-changes-unit.md) | If a source that 0.5.0 had read was renamed soon after `upgrade finish`, its times began to count microseconds, and every event became a dead letter. |
 | 2 | [renamed-source-respells-ids](renamed-source-respells-ids.md) | If a PostgreSQL source got a new name together with a second `citext` table, its items were renamed with no question asked, which lifts their takedowns. |
-| 2 | [renewal-signs-with-foreign-key](renewal-signs-with-foreign-key.md) | `freshet credentials` replaced a node's certificate with one that nobody trusts, if the authority had expired or `ca.key` was another authority's. |
 | 2 | [renewal-makes-revoked-key-first-admin](renewal-makes-revoked-key-first-admin.md) | After a renewal of the certificate without `node/`, whatever key `admin.key` held became the first admin's, and went on working once it was revoked. |
+| 2 | [renewal-signs-with-foreign-key](renewal-signs-with-foreign-key.md) | `freshet credentials` replaced a node's certificate with one that nobody trusts, if the authority had expired or `ca.key` was another authority's. |
 | 2 | [renumbered-children-are-lost](renumbered-children-are-lost.md) | Renumbering children under a deferrable key lost all but the last. |
 | 2 | [reordered-inputs-are-swapped](reordered-inputs-are-swapped.md) | A new order of `from` swapped a service's inputs, and its wrong answers stayed. |
 | 2 | [repeated-snapshot-unmarked-before-its-takedown](repeated-snapshot-unmarked-before-its-takedown.md) | A repeated snapshot's gap ended while a takedown was on its way to another partition. |
 | 2 | [repeated-snapshot-unnamed](repeated-snapshot-unnamed.md) | Between the first and the last row of a repeated snapshot, replies did not name the source, though rows that had been changed or deleted unseen were still served. |
+| 2 | [replaced-row-lifts-unread-takedown](replaced-row-lifts-unread-takedown.md) | If a takedown was a dead letter, a delete and an insert of its row in one transaction served the item between the two. |
 | 2 | [replaced-table-misses-events](replaced-table-misses-events.md) | When a table was replaced, the DELETEs and INSERTs that the slot still held for the old one were thrown away. |
 | 2 | [replay-after-complete-import](replay-after-complete-import.md) | Replaying a Kafka dead letter from before an `import --complete` can still bring back a row that the import lacked, if the group can hide items, the import's fence was undated, or a backup was restored since. |
 | 2 | [replay-brings-swept-row-back](replay-brings-swept-row-back.md) | After `import --complete`, replaying an earlier Kafka dead letter brought back a row that the import lacked. |
@@ -571,6 +596,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
 | 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
 | 2 | [replay-serves-item-without-approval](replay-serves-item-without-approval.md) | When PostgreSQL's log was read again after a reconnect, a deleted row of a `required` group landed on the next item with its id, which was briefly served though it never had such a row. |
+| 2 | [replica-identity-index-loses-deletes](replica-identity-index-loses-deletes.md) | With `REPLICA IDENTITY USING INDEX`, each delete went to the id 0, and the deleted row stayed served. |
 | 2 | [rerank-stalls-the-node](rerank-stalls-the-node.md) | Sixteen requests with a long `rerank` stopped a node's writes and gets for 20 s. |
 | 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
 | 2 | [reread-after-rollback-is-unmarked](reread-after-rollback-is-unmarked.md) | After a field's rollback, replies lacked old takedowns for about 4 s without a mark. |
@@ -626,6 +652,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [rolled-back-derived-version-goes-back](rolled-back-derived-version-goes-back.md) | A derived group with several inputs was served at a lower version after its removal and a rollback, if the id had got a new life meanwhile. |
 | 2 | [rotated-table-deletes-live-items](rotated-table-deletes-live-items.md) | If two tables took turns under three names while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [rounded-vector-changes-in-a-restore](rounded-vector-changes-in-a-restore.md) | A vector with a `precision` could come out of a restore with other bytes, so that its resend was a `conflict`, or could be refused by the restore. |
+| 2 | [routed-partitions-withdraw-live-rows](routed-partitions-withdraw-live-rows.md) | With a table's partitions routed into one topic, the first load asked about rows that were not missing, and a yes withdrew them. |
 | 2 | [row-security-withdraws-items](row-security-withdraws-items.md) | After row security was switched on, each edited item vanished from search, while the source said `running`. |
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
@@ -664,6 +691,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
 | 2 | [string-lists-cut-at-commas](string-lists-cut-at-commas.md) | Under `--list-separator 'FIELD=,'`, a string of JSON Lines or Parquet such as `[451,7]` was cut at its commas with its brackets on, and `[]` became a keyword. |
+| 2 | [stuck-cut-fills-the-heap](stuck-cut-fills-the-heap.md) | While the cut's keepers were away, each search replica's heap grew with every write. |
 | 2 | [suspended-machine-misses-marks](suspended-machine-misses-marks.md) | A machine that woke from a suspension gave stale replies without a mark, and took a revoked key for up to 2 s more. |
 | 2 | [sweep-ends-debt-of-too-long-list](sweep-ends-debt-of-too-long-list.md) | A sweep emptied a list that the snapshot had found too long, and ended its debt. The item was then served, although its table had blocks for it. |
 | 2 | [sweep-keeps-value-of-recreated-item](sweep-keeps-value-of-recreated-item.md) | A sweep kept another group's value whose row was gone, if its item was deleted or created during the reload. |
@@ -682,25 +710,31 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [takedown-long-after-a-move-closes-searches](takedown-long-after-a-move-closes-searches.md) | Long after a database had moved, an insert under a once deleted key closed all searches. |
 | 2 | [takedown-takes-later-generated-verdict](takedown-takes-later-generated-verdict.md) | If a generated `hide_when` column came from a column that is not mapped, a takedown that was soon lifted was staged with the lifted value, so text from under it was served for a moment. |
 | 2 | [takedown-with-no-break-space-is-served](takedown-with-no-break-space-is-served.md) | A takedown that ended in a no-break space hid nothing. |
+| 2 | [takedown-without-id-leaves-replies-unmarked](takedown-without-id-leaves-replies-unmarked.md) | A takedown or a delete whose id could not be read was served in replies that named no source. |
 | 2 | [text-to-double-loses-digits](text-to-double-loses-digits.md) | A change of type from `keyword` or `text` to `double` changed numbers in silence. |
 | 2 | [throttled-but-applied](throttled-but-applied.md) | A write that was answered `throttled` ("not applied") had been applied. |
 | 2 | [tie-changes-value-at-same-version](tie-changes-value-at-same-version.md) | A stream write that won a tie with a bulk row was served at the very same version, with other content. |
+| 2 | [time-without-zone-ends-embargo-early](time-without-zone-ends-embargo-early.md) | A time of `serve` without a zone was read as UTC, so an embargo west of Greenwich ended hours early. |
 | 2 | [tls-command-outlasts-pause](tls-command-outlasts-pause.md) | Over TLS, a woken node applied a command that came on a new connection. |
 | 2 | [tombstone-drops-conflicting-pardon](tombstone-drops-conflicting-pardon.md) | While its item was deleted, a pardon at the stored version was dropped with no letter, and the old takedown bound the id's next item. |
 | 2 | [tombstone-drops-update-after-letter](tombstone-drops-update-after-letter.md) | On a deleted item, Debezium's update of a verdict was dropped with no letter if it had a placeholder and followed a dead letter, so a replay left the older verdict on the id's next item. |
 | 2 | [tombstone-outbids-epoch](tombstone-outbids-epoch.md) | A row of a deleted item made the connector bid against another source's version, which cost a snapshot or ended the source for good. |
 | 2 | [tombstone-with-numeric-key-misses-item](tombstone-with-numeric-key-misses-item.md) | A lone Debezium tombstone with a `numeric` key deleted the key's base64, and the item stayed served. |
+| 2 | [tombstone-with-prefixed-key-misses-item](tombstone-with-prefixed-key-misses-item.md) | If a topic's keys were not exactly its ids, a tombstone deleted an id that did not exist, or another item. |
 | 2 | [too-many-columns-drops-index](too-many-columns-drops-index.md) | A configuration within the limits made every search replica delete its index, and fail to build another. |
 | 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
 | 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
 | 2 | [truncated-rows-are-served](truncated-rows-are-served.md) | Rows that a transaction inserted and then truncated away were served until the sweep. |
+| 2 | [truncated-rows-served-until-answer](truncated-rows-served-until-answer.md) | Values that a truncation may have removed were served until an operator answered its question. |
 | 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stayed served, if its event reached its partition after the sweep. |
 | 2 | [truncation-spares-renamed-table](truncation-spares-renamed-table.md) | If a table is renamed but keeps its Debezium topic, a later truncation leaves the rows that were last sent under the old name served, with no dead letter. |
 | 2 | [truncation-withdraws-all-tables](truncation-withdraws-all-tables.md) | Without `tables`, one table's truncation withdrew the rows of all tables in its topic. |
 | 2 | [truncation-withdraws-other-tables-rows](truncation-withdraws-other-tables-rows.md) | If several tables shared a topic, truncating one withdrew the rows of all, in silence. Release 0.3.0 did not have this. |
+| 2 | [twice-reused-id-loses-table-row](twice-reused-id-loses-table-row.md) | If an id is used again twice before its row of PostgreSQL is read, the last item lacks a group with a link or a time of `serve` until the audit, so a ban misses it. |
 | 2 | [two-copies-stuck-in-move](two-copies-stuck-in-move.md) | With two staging copies, a disk that was lost while a replica moved stopped the shard for good, though the other copy was whole. |
 | 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
 | 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
+| 2 | [two-tables-with-equal-ids-overwrite](two-tables-with-equal-ids-overwrite.md) | Two Debezium tables with equal ids replaced and deleted each other's items. |
 | 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
 | 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
 | 2 | [unfenced-export-ends-gap](unfenced-export-ends-gap.md) | A copied old export ended a gap, and with `--yes` withdrew later live writes. |
@@ -708,7 +742,11 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [unfit-takedown-at-stored-version-served](unfit-takedown-at-stored-version-served.md) | A garbled takedown at the stored version did not hide its item. |
 | 2 | [unlisted-topic-forgets-its-offsets](unlisted-topic-forgets-its-offsets.md) | A topic that left a source's list and came back had no gap for the events that it had dropped meanwhile. |
 | 2 | [unmapped-broken-table-ends-its-gap](unmapped-broken-table-ends-its-gap.md) | Taking a broken table out of its source ended its gap. |
+| 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. |
+| 2 | [unreadable-delete-of-owner-stays-counted](unreadable-delete-of-owner-stays-counted.md) | An item stayed in searches without words, though the owner's event that could not be read was its delete. |
+| 2 | [unreadable-truncation-is-never-carried-out](unreadable-truncation-is-never-carried-out.md) | A truncation that became a dead letter because the schema registry lacked its schema is never carried out, so its rows stay served. |
 | 2 | [unreadable-version-delays-delete](unreadable-version-delays-delete.md) | Debezium's delete of an item became a dead letter if the made-up version in its old row could not be read. The id's next item then had the old one's other groups. |
+| 2 | [unsigned-id-served-as-negative](unsigned-id-served-as-negative.md) | Through Debezium, a `BIGINT UNSIGNED` id from 2^63 on was served as a negative number. |
 | 2 | [update-after-unfit-event-leaves-no-letter](update-after-unfit-event-leaves-no-letter.md) | A Debezium update with a placeholder that followed an unfit event in one poll was dropped with no letter. |
 | 2 | [update-changes-untouched-json](update-changes-untouched-json.md) | The Java client's `update` rounded long numbers in a `json` field that its function never touched. |
 | 2 | [updated-then-deleted-parent-bans-items](updated-then-deleted-parent-bans-items.md) | A parent with a generated column, whose row was updated and then deleted before it was read, hid all its items for good, though it was never banned. |
@@ -766,7 +804,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [burst-of-title-edits-delays-takedown](burst-of-title-edits-delays-takedown.md) | After a burst of title edits, a taken-down item is served for up to ten seconds. |
 | 3 | [calls-stay-with-a-lost-carrier](calls-stay-with-a-lost-carrier.md) | If a cut link healed just as the link to its carrier was cut, a shard's changes took over 5 s. |
 | 3 | [candidate-applies-entries](candidate-applies-entries.md) | A replica that stood for election while a peer asked for a copy applied entries as a candidate, which stops a node that runs with assertions. |
-| 3 | [children-cannot-fill-a-new-field](children-cannot-fill-a-new-field.md) | A child that was sent again with a new field was a conflict. |
 | 3 | [children-cannot-fill-new-field](children-cannot-fill-new-field.md) | A field that was added to children could not be filled at their present version. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | A truncation kept the rows that a complete import had corrected, and asked about them. |
@@ -835,6 +872,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [late-report-fails-restore](late-report-fails-restore.md) | `freshet restore` could exit with 1 and ask to be run again, though the cluster had every part and the restore went on to its end. |
 | 3 | [late-value-below-first-announcement-stored](late-value-below-first-announcement-stored.md) | Where an import had overtaken a delete, and a group was announced both before and after it, the deleted item's late value was stored for the new item. |
 | 3 | [late-verdict-condemns-new-replica](late-verdict-condemns-new-replica.md) | With two staging copies, a folder from before its node held a shard could be put back unnoticed, and a later restart then gave up the whole replica that had joined on it. |
+| 3 | [later-group-escapes-refusal-of-lifeless-owner](later-group-escapes-refusal-of-lifeless-owner.md) | A group that was added later escaped the refusal of an owner without lives, while any edit of that owner's source was refused. |
 | 3 | [linked-version-below-its-pending-one](linked-version-below-its-pending-one.md) | A linked or derived group was served below the version at which it had been pending. |
 | 3 | [local-node-seems-stopped-at-start](local-node-seems-stopped-at-start.md) | A local cluster could fail to start with "node 0 has stopped" and an empty log, though the node ran. |
 | 3 | [lone-multi-search-refused](lone-multi-search-refused.md) | An idle node fails a lone `/v1/searches` every time. |
@@ -873,6 +911,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
+| 3 | [registry-outage-stops-known-schemas](registry-outage-stops-known-schemas.md) | A change of configuration forgets the known schemas, so the source then stops while the registry is down. Replies say so. |
 | 3 | [reinserted-letter-outlasts-delete](reinserted-letter-outlasts-delete.md) | If a row was deleted, inserted again as a dead letter with no higher version, and deleted again, its group stayed pending, and its item hidden if the group can hide. |
 | 3 | [release-on-a-damaged-store-stops-node](release-on-a-damaged-store-stops-node.md) | A shard's leader whose store had just been damaged stopped its whole node when it heard of a release. No released version has this fault. |
 | 3 | [reloaded-blocks-outlive-their-delete](reloaded-blocks-outlive-their-delete.md) | Reloading a table of blocks under new keys paused the source, and a later delete lifted nothing. |
@@ -919,6 +958,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [table-of-one-row-never-ends-its-snapshot](table-of-one-row-never-ends-its-snapshot.md) | A repeated snapshot marked its source for good if its first table had one row. |
 | 3 | [takedown-at-switch-revealed-without-yes](takedown-at-switch-revealed-without-yes.md) | A takedown that is acknowledged just before the switch of a change that removes its `hide_when` is served after the switch, though nobody said yes. |
 | 3 | [takedown-past-first-slice-throttled](takedown-past-first-slice-throttled.md) | A takedown or delete that lay past the first 2 MiB of a throttled request was throttled too. |
+| 3 | [throttled-edit-holds-connectors-takedown](throttled-edit-holds-connectors-takedown.md) | With under 256 MiB of free disk, a connector's takedown waits behind its throttled edits until there is room. Replies say so. |
 | 3 | [transaction-marker-taken-for-compaction](transaction-marker-taken-for-compaction.md) | After an outage, a transaction's marker paused the source with a warning of compaction. |
 | 3 | [unanswered-ids-hold-up-lookups](unanswered-ids-hold-up-lookups.md) | Hundreds of ids that a lookup service answers with 503, a closed connection or a timeout delay the lookups of healthy items, which stay hidden meanwhile. |
 | 3 | [unknown-takedowns-grow-full-node](unknown-takedowns-grow-full-node.md) | Takedowns of ids that a full node did not hold always passed, so millions of them could grow it past its room. |
@@ -926,6 +966,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [unserved-age-restarts-at-fan-out](unserved-age-restarts-at-fan-out.md) | If a parent's copies reached a shard late, and search was then late too, `status` understated how long the change had not been served. |
 | 3 | [upgrade-forgets-slot-of-stopped-source](upgrade-forgets-slot-of-stopped-source.md) | A source that was stopped at the upgrade from 0.3.0, and then removed, kept its slot for good. |
 | 3 | [upgrade-refuses-changes-over-rounded-values](upgrade-refuses-changes-over-rounded-values.md) | After 0.3.0 had let a change of type round a value, every later change that builds a second index was refused. |
+| 3 | [version-of-digits-is-dead-letter](version-of-digits-is-dead-letter.md) | A version that was a string of digits, as Protobuf's JSON writes a 64-bit number, made each event a dead letter. |
 | 3 | [virtual-column-error-stops-snapshot](virtual-column-error-stops-snapshot.md) | One row whose mapped virtual column could not be computed stopped the snapshot. |
 | 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |
 | 3 | [way-back-keeps-gap-of-lossy-settings](way-back-keeps-gap-of-lossy-settings.md) | After going back to 0.5.0, a gap that 0.6.0 had opened stayed, and neither of its remedies worked. |
