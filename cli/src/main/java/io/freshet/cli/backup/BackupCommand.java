@@ -61,7 +61,8 @@ public final class BackupCommand extends RemoteCommand {
     BackupOrder order =
         new BackupOrder(
             path == null ? folder.toString() : path.toAbsolutePath().toString(), full, keepDays);
-    boolean hasJobs = new CarriedBackup(client, order).start().formatOfRows() == Manifest.FORMAT;
+    boolean hasJobs =
+        new CarriedBackup(client, order).start().formatOfRows() >= Manifest.FIRST_WITH_BLOCKS;
     try (FreshetClient patient = connect(PATIENCE);
         Narrator narrator = new Narrator(err())) {
       JobFollower job = new JobFollower(patient, order.jobName(), narrator);

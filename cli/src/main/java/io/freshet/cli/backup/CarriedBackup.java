@@ -83,7 +83,7 @@ final class CarriedBackup implements Copying {
   /** Gives the job's state. A backup does not fail for want of a report. */
   private String report(FreshetClient hasty, Map<String, Object> ending) {
     // Earlier releases know only imports, and a run that lacks the lock must not speak for another.
-    if (format < Manifest.FORMAT) {
+    if (format < Manifest.FIRST_WITH_BLOCKS) {
       return "";
     }
     Tally.Reading now = tally.read();

@@ -54,9 +54,12 @@ public record Manifest(
     List<Part> state) {
   /**
    * Before format 3, a line was a put, an announcement or a delete, and kept no marks. Format 4 has
-   * more marks. In format 5 the rows are binary blocks.
+   * more marks. In format 5 the rows are binary blocks. Format 6 has the marks of release 0.7.0.
    */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
+
+  /** The format of release 0.6.0, which a cluster writes until its upgrade is finished. */
+  public static final int FIRST_WITH_BLOCKS = 5;
 
   /** How many files one process reads or writes side by side. */
   public static final int FILES_AT_ONCE = 8;

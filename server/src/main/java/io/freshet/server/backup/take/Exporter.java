@@ -44,7 +44,7 @@ public record Exporter(Backend backend) {
         fence.toString(),
         epoch.map(entry -> HexFormat.of().formatHex(entry.value().toByteArray())).orElse(""),
         map.shards().stream().map(shard -> Hashes.of(map, shard.shard())).toList(),
-        Manifest.FORMAT);
+        backend.environment().level().isSince07() ? Manifest.FORMAT : Manifest.FIRST_WITH_BLOCKS);
   }
 
   public Page state(@Nullable String from) throws InterruptedException {

@@ -90,10 +90,10 @@ public final class BackupRoutes {
 
   /** An earlier release's command would find no lines in a page, and store a point without rows. */
   static void requirePresentFormat(Call call) {
-    if (call.number("format", 1, 1, Integer.MAX_VALUE) < Manifest.FORMAT) {
+    if (call.number("format", 1, 1, Integer.MAX_VALUE) < Manifest.FIRST_WITH_BLOCKS) {
       throw new InvalidInputException(
-          "this cluster's backups are of format %1$d, which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format=%1$d"
-              .formatted(Manifest.FORMAT));
+          "this cluster's backups are of format %1$d or later, which an earlier release cannot restore; upgrade the freshet command. Another program adds the parameter format=%1$d"
+              .formatted(Manifest.FIRST_WITH_BLOCKS));
     }
   }
 
