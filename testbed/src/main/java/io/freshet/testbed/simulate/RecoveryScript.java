@@ -48,6 +48,7 @@ final class RecoveryScript {
   /** The nodes that have run on out of the others' reach in this round. */
   private final Set<SimulatedNode> cutOff = new LinkedHashSet<>();
 
+  private long recoveryAtLoss;
   private int openRuns;
   private int faultsLeft;
   private int messagesUntilFault;
@@ -197,6 +198,7 @@ final class RecoveryScript {
   private void lose(List<SimulatedNode> victims, Loss loss) {
     referee.tell(victims + " are " + Trial.label(loss));
     lost.addAll(victims);
+    recoveryAtLoss = map().recovery();
     world.network().heal();
     for (SimulatedNode victim : victims) {
       switch (loss) {
@@ -287,7 +289,7 @@ final class RecoveryScript {
     // A node believes in a leader for some seconds after its loss.
     if (leader != null
         && !asked.isPaused()
-        && !lost.contains(world.node(leader))
+        && (!lost.contains(world.node(leader)) || map().recovery() > recoveryAtLoss)
         && simulation.health.controlLeader().isPresent()) {
       return Optional.empty();
     }
