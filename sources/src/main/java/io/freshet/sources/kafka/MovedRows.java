@@ -198,10 +198,7 @@ final class MovedRows {
                   && !overflown.contains(commitOf(event)))
               || revealsNothing(
                   reading,
-                  hid != null
-                      ? hid
-                      : (cell.owed() != null
-                          || (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY))))))) {
+                  hid != null ? hid : mayLeaveHidden(cell)))) {
         passed.add(reading);
       } else if (bytes > maxBytes) {
         if (mayBeStaged) {
@@ -273,6 +270,12 @@ final class MovedRows {
     return !(reading.change() instanceof Change.Valued value)
         || value.fields().unstated() != null
         || mayHide(value.fields());
+  }
+
+  /** A value that only waits for its item is known, and that item may be served at any moment. */
+  private boolean mayLeaveHidden(Cell cell) {
+    return (cell.owed() != null && !cell.waitsForNextLife())
+        || (cell.hasRow() && mayHide(cell.valueOrEmpty(_ -> Fields.EMPTY)));
   }
 
   private boolean mayHide(Fields value) {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -672,6 +674,49 @@ class DebeziumKeysTest extends KafkaFixture {
     rig.write(new Change.Release(id, rig.group("verdict"), Cell.CHANGE_IN_DOUBT));
 
     assertThat(rig.shown("a", "verdict")).isEqualTo("absent");
+  }
+
+  @Test
+  void deleteOfAHarmlessVerdictThatWaitedForItsItemDoesNotHideThat() {
+    start("group: verdict, format: debezium, paths: {life: after.born}");
+    Change item = new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.write(item.in(new Life(Version.of(5))));
+    post(event(0, "c", "{'id':'a'}", "'id':'a','born':6,'state':'fine'"));
+    settle();
+    assertThat(rig.cell("a", "verdict").waitsForNextLife()).isTrue();
+
+    // The next item comes after the reader has judged the delete, and before it writes anything.
+    CompletableFuture<Void> judged = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.group() == rig.group("verdict") && judged.complete(null));
+    transaction++;
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    Rig.eventually(() -> assertThat(judged).isDone());
+    Set<Boolean> isServed = ConcurrentHashMap.newKeySet();
+    rig.afterEachChange = _ -> isServed.add(rig.isServed("a"));
+    rig.write(item.in(new Life(Version.of(6))));
+    gate.complete(null);
+    settle();
+
+    assertThat(isServed).containsExactly(true);
+    assertThat(rig.shown("a", "verdict")).isEqualTo("{}");
+  }
+
+  @Test
+  void deleteOfTheNextItemsVerdictDoesNotShowTheEarlierItem() {
+    start("group: verdict, format: debezium, paths: {life: after.born}");
+    Change item = new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.write(item.in(new Life(Version.of(5))));
+    post(event(0, "c", "{'id':'a'}", "'id':'a','born':6,'state':'fine'"));
+    settle();
+    Set<String> served = rig.watchServed("catalog");
+    transaction++;
+    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
+    settle();
+    assertThat(served).isEmpty();
+
+    rig.write(item.in(new Life(Version.of(6))));
+    assertThat(rig.isServed("a")).isTrue();
   }
 
   @Test
