@@ -174,8 +174,7 @@ final class Differences {
 
   /** The write for a row that is gone. It lifts no takedown, and makes no tombstone. */
   Change withdrawal(ItemId id, Cell cell) {
-    boolean endsItsDebt = cell.owed() != null && !Sweep.mayHide(subject.context(), group);
-    return new Change.Withdraw(id, group.id(), endsItsDebt ? cell.owed() : cell.version(), null);
+    return new Change.Withdraw(id, group.id(), Sweep.examined(subject.context(), group, cell), null);
   }
 
   /** The same once an operator has said that its takedown ends too. */

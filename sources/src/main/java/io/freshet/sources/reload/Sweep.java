@@ -99,6 +99,16 @@ public record Sweep(
         && group.id() != context.configuration().owner();
   }
 
+  /**
+   * What a withdrawal of the cell's row names. A debt goes with the row, unless it may be a
+   * takedown. A wait for the next item may end before the withdrawal arrives, and the value stays.
+   */
+  public static @Nullable Version examined(Context context, GroupSpec group, Cell cell) {
+    return cell.owed() == null || cell.waitsForNextLife() || mayHide(context, group)
+        ? cell.version()
+        : cell.owed();
+  }
+
   public Tally run(Scope scope) throws InterruptedException {
     Tally tally = Tally.NONE;
     for (Cursor cursor = Cursor.START; cursor != null; ) {
@@ -179,9 +189,7 @@ public record Sweep(
     Map<ItemId, Change> changes = new LinkedHashMap<>();
     gone.forEach((id, cell) -> {
       if (!wasKeptToHide(cell) && !evidence.owesTakedown(cell)) {
-        // A debt goes with the row, unless it may be a takedown.
-        Version examined =
-            cell.owed() == null || mayHide(context, group) ? cell.version() : cell.owed();
+        Version examined = examined(context, group, cell);
         changes.put(
             id, evidence.stating(new Change.Withdraw(id, group.id(), examined, null), cell));
       } else if (!takedowns.containsKey(id)) {

@@ -282,6 +282,9 @@ public record QuotedLives(Step step) {
       // lost.
       return quoting(Life.ANY, cell, change);
     }
+    if (sweepsWaitingRow(change, cell)) {
+      return quoting(requireNonNull(cell.life()), cell, change);
+    }
     boolean waits =
         lives().isOfNextItem(cell)
             && !(change.stated() instanceof Change.Correct)
@@ -334,6 +337,19 @@ public record QuotedLives(Step step) {
             || !isWrittenAnew(change, cell, row.cell(cell.group()))
         ? decision
         : lives().with(decision, lives().withLife(row, cell.group(), null));
+  }
+
+  /**
+   * A sweep names the value that it has examined, and no life. If that waits on a tombstone, the
+   * next item must not start with it. A lookup's 404 has a version, which may be an earlier item's.
+   */
+  private boolean sweepsWaitingRow(Change change, Cell cell) {
+    return step.edition().isSince07()
+        && step.row().isDeleted()
+        && change.stated() instanceof Change.Withdraw withdrawal
+        && withdrawal.absentAt() == null
+        && cell.hasRow()
+        && lives().isOfNextItem(cell);
   }
 
   /**

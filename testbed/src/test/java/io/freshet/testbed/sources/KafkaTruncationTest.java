@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.DeadLetter;
@@ -16,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -23,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 class KafkaTruncationTest extends KafkaFixture {
   private static final String CATALOG =
       "group: catalog, format: debezium, paths: {version: source.lsn}";
+  private static final Change ITEM = new Change.Put(ItemId.of("a"), 0, Version.of(1), Fields.EMPTY);
 
   private int lsn;
 
@@ -314,6 +317,78 @@ class KafkaTruncationTest extends KafkaFixture {
     rig.expect("old", "catalog", "withdrawn");
     rig.expectState("events", "running", "");
     assertThat(shown("kept")).containsExactly("{}");
+  }
+
+  /** Topics have no order among each other, so a row may be truncated before its item is read. */
+  @ParameterizedTest
+  @CsvSource({
+    "tags, true, false",
+    "tags, false, false",
+    "tags, false, true",
+    "verdict, true, false",
+    "verdict, false, true"
+  })
+  void rowThatWaitsForItsItemIsTruncatedToo(
+      String group, boolean earlierItemIsDeleted, boolean itemComesAmidTheSweep) {
+    startBesideAnEarlierItem(group, earlierItemIsDeleted);
+    sendRowOfTheNextItem("fine");
+
+    CompletableFuture<Void> examined = new CompletableFuture<>();
+    CompletableFuture<Void> gate =
+        rig.holdBack(change -> change.stated() instanceof Change.Withdraw && examined.complete(null));
+    send(0, null, "{'op':'t','source':{'lsn':10,'ts_ms':10}}");
+    Rig.eventually(() -> assertThat(examined).isDone());
+    if (itemComesAmidTheSweep) {
+      createNextItem();
+    }
+    gate.complete(null);
+    settle();
+    createNextItem();
+
+    assertThat(rig.shown("a", group)).isEqualTo("{}");
+    assertThat(rig.isServed("a")).isTrue();
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soIsOneThatComesAfterTheSweep(boolean earlierItemIsDeleted) {
+    startBesideAnEarlierItem("tags", earlierItemIsDeleted);
+    truncateAt(10);
+    sendRowOfTheNextItem("fine");
+    createNextItem();
+
+    assertThat(rig.shown("a", "tags")).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void takedownThatWaitsForItsItemOutlastsATruncation(boolean earlierItemIsDeleted) {
+    startBesideAnEarlierItem("verdict", earlierItemIsDeleted);
+    sendRowOfTheNextItem("taken_down");
+    truncateAt(10);
+    createNextItem();
+
+    assertThat(rig.isServed("a")).isFalse();
+    assertThat(rig.shown("a", "verdict")).contains("taken_down");
+  }
+
+  private void startBesideAnEarlierItem(String group, boolean isDeleted) {
+    start("group: %s, format: debezium, paths: {life: after.born}".formatted(group));
+    Life life = new Life(Version.of(5));
+    rig.write(ITEM.in(life));
+    if (isDeleted) {
+      rig.write(new Change.Delete(ITEM.id(), 0, Version.of(2)).in(life));
+    }
+  }
+
+  private void sendRowOfTheNextItem(String state) {
+    change(1, "c", 5, "a", "'born':6,'tags':'old','reason':null,'state':'%s'".formatted(state));
+    settle();
+  }
+
+  private void createNextItem() {
+    rig.write(ITEM.in(new Life(Version.of(6))));
   }
 
   private List<String> shown(String... ids) {
