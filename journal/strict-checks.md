@@ -24,3 +24,31 @@ An earlier try dated every duplicate by its first copy, and was dropped because 
 - The duplicate was sent before the delete was answered. After that, it could not have found the value.
 
 `LateDeletesTest` has the seed's order, and one order for each condition. The seed itself gives another run on today's code.
+
+## The checks that 0.7.0 changed
+
+A model that wrote none of these changes read each test and checker that has lost lines since 0.6.0. It judged them by reading, and broke no code to see them fail.
+
+Three were looser.
+
+| Check | What was loose | Now |
+|---|---|---|
+| `StandInConnect` | Its connector now always runs. So 30 seconds of silence could end the wait in three tests of `DebeziumSnapshotsTest`, which are about other proofs | Strict again: they stop the task first |
+| `VersionUnitsTest`, moved to `FormerTablesTest` | Two tests became one. That lost a topic's version just below the table's, and one of a single part under 0.6.0's rules | Strict again: both are back, under both editions |
+| `orders/Trial.leavesADoubt`, which is new | After an upgrade, an item with a looked-up link may stay hidden. Its first form excused only a child's link | It stays so, since a floor of 0.6.0 does not say what left it. Nothing may be served wrongly |
+
+The others hold.
+
+| Verdict | Checks |
+|---|---|
+| Stricter | `Caller.write`, `TracedUse`, `SameRankingTest`, `kill-builder`, `BacklogTest`, `CompactedTopicTest`, `JudgedReads` and `ChangesBehindRows`, the simulator's `Checker` and `Schema`, and `SimulationTest` with its new scenario |
+| As strict | `KeptToHideTest`, `LivesTest` and `SqlLookupTest` read the same values from their new place. `ChangeWriterTest` still fills the pool, now in a forced order. `ConfiguringTest` still compares the whole configuration. The steady streams of the simulator keep their old values |
+| Only set-up or signatures | `StaysHiddenTest`, `DiskProofTest`, `TestCluster`, `KeysTest`, `RowValuesTest`, `CapturedMySql`, `SourceGapsTest`, and the other changed files of `faults` and `simulate` |
+| Changed with its rule | `EventsTest` and `KafkaTruncationTest` (a value in question is withheld), `DeadLetterTest` (the prefix), `EmptyTakedownsTest` (a live write is refused), `SchemaRegistryTest` (a dropped column is a letter), `ColumnTypesTest` (`--null`), `RealDebeziumTest` (one more finding), `LivenessTest` (the nodes never change, and the map has exactly two more versions) |
+| Deleted with its code | One test each of `KeyDriftTest` and `KafkaTruncationTest`, both for the level of 0.5.0 |
+| Excuses more, with reason | `LateDeletes`, under the two conditions above. `ScriptCheck` accepts an erased ruling, but only after a recovery, which no earlier fault has |
+
+`unchecked: true` was added to the Debezium sources of `DebeziumTrial`, `EmptyTakedownsTest`, `RestoreTest`, `StaleRepliesTest`, `TracedUse` and `SpreadReadingTest`. They ask what they asked before.
+But so the random trial never runs a source with `database`, which is now the usual kind.
+
+The trial failed twice that day, and both times the product was wrong: [once](bugs/delete-of-harmless-verdict-hides-new-item.md) by hiding an item, and [once](bugs/truncated-row-waits-for-next-item.md) by serving a truncated row.

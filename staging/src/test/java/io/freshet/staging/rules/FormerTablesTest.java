@@ -101,6 +101,28 @@ class FormerTablesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"WITH_ONE_ORDER", "WITH_RISING_CELLS"})
+  void itDoesSoWithVersionsOfOnePart(Edition edition) {
+    item.edition = edition;
+    start(TABLES);
+    item.live(put(OF_TABLE));
+    change(TOPICS);
+    assertThat(item.live(event(put(Version.of(8)), 1))).isEqualTo(APPLIED);
+    assertThat(item.cell(0).version()).isGreaterThan(OF_TABLE);
+    assertThat(item.live(put(Version.of(7)))).isEqualTo(SUPERSEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITH_ONE_ORDER", "WITH_RISING_CELLS"})
+  void itDoesSoJustBelowTheTablesVersion(Edition edition) {
+    item.edition = edition;
+    start(TABLES);
+    item.live(put(OF_TABLE.withPart(0, 9)));
+    change(TOPICS);
+    assertThat(item.live(event(put(Version.of(8, 2, 1)), 1))).isEqualTo(APPLIED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITH_ONE_ORDER", "WITH_RISING_CELLS"})
   void topicTakesOverChildren(Edition edition) {
     item.edition = edition;
     start(TABLES);

@@ -180,6 +180,7 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     changeAt(0, op, "a", "taken_down", millis() + 1);
     Rig.eventually(() -> assertThat(rig.isServed("a")).isFalse());
     Set<String> served = rig.watchServed(group);
+    connect.stopTask();
 
     changeAt(1, "c", "elsewhere", "", millis() + 5000);
     Rig.eventually(() ->
@@ -204,6 +205,7 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     connect.commit("{'ts_usec':" + millis() * 1000 + "}");
     changeAt(0, "d", "a", "", millis() + 1);
     rig.expectState("events", "snapshot", "changes that may be older");
+    connect.stopTask();
     changeAt(0, "c", "later", "", millis() + 5000);
 
     rig.expect("a", "catalog", "deleted");
@@ -358,6 +360,7 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     snapshot("a", "b");
     changeAt(0, "u", "a", "", millis() + 1, "'later'");
     rig.expect("a", "catalog", "pending");
+    connect.stopTask();
     haveEverySnapshotCommitted();
 
     rig.expect("a", "catalog", "{'title':'later'}");

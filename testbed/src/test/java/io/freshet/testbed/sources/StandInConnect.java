@@ -19,6 +19,7 @@ final class StandInConnect implements AutoCloseable {
   private final AtomicLong asked = new AtomicLong();
   private final JsonServer server;
   private volatile String offsets = "";
+  private volatile String tasks = "{'state':'RUNNING'}";
 
   /** More settings of the connector, each after a comma. */
   volatile String settings = "";
@@ -30,8 +31,8 @@ final class StandInConnect implements AutoCloseable {
     server =
         new JsonServer(request -> {
           String reply =
-              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'status':{'tasks':[{'state':'RUNNING'}]},'topics':['%s']}}"
-                  .formatted(LOSSLESS + settings, topic);
+              "{'db':{'info':{'config':{'topic.prefix':'db'%s}},'status':{'tasks':[%s]},'topics':['%s']}}"
+                  .formatted(LOSSLESS + settings, tasks, topic);
           reply = connectors.isEmpty() ? reply : connectors;
           if (request.uri().endsWith("/offsets")) {
             reply = "{'offsets':[" + offsets + "]}";
@@ -44,6 +45,11 @@ final class StandInConnect implements AutoCloseable {
   /** To be added to a source's other settings. */
   String setting() {
     return ", connect: {url: '" + server.url() + "'}";
+  }
+
+  /** From now on no task runs, so Debezium's silence ends no wait in place of another proof. */
+  void stopTask() {
+    tasks = "";
   }
 
   void commit(String offset) {
