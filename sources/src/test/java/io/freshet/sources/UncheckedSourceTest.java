@@ -45,7 +45,8 @@ class UncheckedSourceTest {
     Sources.requireChecked(with(""), with(", readers: 2")).join();
     Sources.requireChecked(with(""), with(CONNECT)).join();
 
-    assertThatThrownBy(Sources.requireChecked(with(""), with("videos, clips", ""))::join)
+    assertThatThrownBy(
+            Sources.requireChecked(with(""), with("videos, clips", ", shared_ids: false"))::join)
         .hasMessageContaining("unchecked: true");
   }
 

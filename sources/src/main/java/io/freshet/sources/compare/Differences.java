@@ -174,7 +174,8 @@ final class Differences {
 
   /** The write for a row that is gone. It lifts no takedown, and makes no tombstone. */
   Change withdrawal(ItemId id, Cell cell) {
-    return new Change.Withdraw(id, group.id(), Sweep.examined(subject.context(), group, cell), null);
+    return new Change.Withdraw(
+        id, group.id(), Sweep.examined(subject.context(), group, cell), null);
   }
 
   /** The same once an operator has said that its takedown ends too. */

@@ -196,9 +196,7 @@ final class MovedRows {
               || (bytes > maxBytes
                   && overflown.size() >= MOST_OVERFLOWN
                   && !overflown.contains(commitOf(event)))
-              || revealsNothing(
-                  reading,
-                  hid != null ? hid : mayLeaveHidden(cell)))) {
+              || revealsNothing(reading, hid != null ? hid : mayLeaveHidden(cell)))) {
         passed.add(reading);
       } else if (bytes > maxBytes) {
         if (mayBeStaged) {

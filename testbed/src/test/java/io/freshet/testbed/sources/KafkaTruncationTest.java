@@ -335,7 +335,8 @@ class KafkaTruncationTest extends KafkaFixture {
 
     CompletableFuture<Void> examined = new CompletableFuture<>();
     CompletableFuture<Void> gate =
-        rig.holdBack(change -> change.stated() instanceof Change.Withdraw && examined.complete(null));
+        rig.holdBack(
+            change -> change.stated() instanceof Change.Withdraw && examined.complete(null));
     send(0, null, "{'op':'t','source':{'lsn':10,'ts_ms':10}}");
     Rig.eventually(() -> assertThat(examined).isDone());
     if (itemComesAmidTheSweep) {
