@@ -804,6 +804,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [burst-of-title-edits-delays-takedown](burst-of-title-edits-delays-takedown.md) | After a burst of title edits, a taken-down item is served for up to ten seconds. |
 | 3 | [calls-stay-with-a-lost-carrier](calls-stay-with-a-lost-carrier.md) | If a cut link healed just as the link to its carrier was cut, a shard's changes took over 5 s. |
 | 3 | [candidate-applies-entries](candidate-applies-entries.md) | A replica that stood for election while a peer asked for a copy applied entries as a candidate, which stops a node that runs with assertions. |
+| 3 | [children-cannot-fill-a-new-field](children-cannot-fill-a-new-field.md) | A child that was sent again with a new field was a conflict. |
 | 3 | [children-cannot-fill-new-field](children-cannot-fill-new-field.md) | A field that was added to children could not be filled at their present version. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | A truncation kept the rows that a complete import had corrected, and asked about them. |
