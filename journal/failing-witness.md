@@ -31,6 +31,7 @@ For the third job, call the witness W. While its process lives, it knows the ten
 - Every verdict carries what the witness knows of the other peers' disks, and the asker takes over higher tenures.
 - The asker passes only if the peers that have not saved its tenure are too few to be a majority among themselves. So of three voters, one has saved it, and W must hear from that one.
   Of two voters, W is part of every majority, so the copy can commit nothing before W's disk has the tenure.
+- W confirms nothing from memory to a node that it is [paired](absent-witness.md) with, since W's next start may ask nobody else. This was missing at first, and [lost writes](bugs/paired-witness-forgets-moved-folder.md).
 
 A node of release 0.6.0 would take such an answer for a saved one, and would pass no tenure on. So it is given only from level 5.
 

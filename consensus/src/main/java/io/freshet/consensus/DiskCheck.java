@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A witness whose disk takes no writes answers from memory. It revokes its own proof first, so
  * it can forget the tenure only in a start that asks witnesses. Enough of those have fsynced the
- * tenure, and tell it again. See journal/failing-witness.md.
+ * tenure, and tell it again. So it gives no such word to a partner in {@link Pairings}, the only
+ * witness that its next start may ask. See journal/failing-witness.md.
  */
 final class DiskCheck {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCheck.class);
@@ -73,12 +74,16 @@ final class DiskCheck {
   /** The first batch with which the disk holds every tenure that was confirmed from memory. */
   private long savedFrom;
 
+  /** The partners in the pairings that a restart would find on the disk. */
+  private Set<NodeId> savedPartners;
+
   DiskCheck(Environment env, SharedLog log, DiskProof proof) {
     this.env = env;
     this.proof = proof;
     this.log = log;
     this.testimony = new Testimony(log);
     this.pairings = new Pairings(env, log);
+    this.savedPartners = pairings.partners();
     DiskState disk = log.disk();
     if (disk.getDisk() != 0 && !disk.getAddress().equals(env.self().address())) {
       throw new IllegalStateException(
@@ -195,6 +200,7 @@ final class DiskCheck {
             .setCount(count)
             .addAllPairings(pairings.all());
     List<Long> inForce = pairings.idsInForce();
+    Set<NodeId> partners = pairings.partners();
     peers.values().forEach(state::addPeers);
     lastWrite = log.write(state);
     if (!wantsVerdicts()) {
@@ -203,6 +209,7 @@ final class DiskCheck {
     log.whenDurable(
         lastWrite,
         () -> {
+          savedPartners = partners;
           if (stamp.getDisk() == disk) {
             stamp =
                 stamp.toBuilder().setCount(count).clearPairings().addAllPairings(inForce).build();
@@ -279,7 +286,11 @@ final class DiskCheck {
     return log.isFailing() && env.level().isSince07();
   }
 
+  /** A partner is told only that the disk is failing: without a tenure, nothing is confirmed. */
   Verdict confirmFromMemory(NodeId peer, Stamp shown) {
+    if (savedPartners.contains(peer)) {
+      return Verdict.newBuilder().setRun(shown.getRun()).setUnsaved(true).build();
+    }
     if (!log.isDurable(lastWrite)) {
       savedFrom = lastWrite;
       proof.revoke();
@@ -343,16 +354,19 @@ final class DiskCheck {
       LOG.warn("{} has seen another copy of this disk, so this one needs its witnesses", from);
       askAgainAbove(verdict.getRivalTenure());
     }
+    if (verdict.getUnsaved()) {
+      testimony.noteFailingDisk(from);
+    }
     if (verdict.getTenure() != stamp.getTenure()) {
       return false;
     }
     if (!verdict.getUnsaved()) {
+      testimony.noteSavedBy(from);
       pairings.hear(from, verdict);
     }
     if (!wantsVerdicts()) {
       return false;
     }
-    testimony.noteDisk(from, verdict.getUnsaved());
     if (!passed) {
       verdict.getPeersList().forEach(this::recall);
     }

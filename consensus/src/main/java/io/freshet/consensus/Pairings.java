@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,10 @@ final class Pairings {
 
   List<Long> idsInForce() {
     return all().stream().filter(pairing -> pairing.getEndedAt() == 0).map(Pairing::getId).toList();
+  }
+
+  Set<NodeId> partners() {
+    return all().stream().map(Pairings::partnerIn).collect(Collectors.toSet());
   }
 
   void noteProgressOf(NodeId peer) {

@@ -52,13 +52,13 @@ final class Testimony {
     return failing.contains(witness);
   }
 
-  void noteDisk(NodeId witness, boolean fails) {
-    if (fails) {
-      failing.add(witness);
-    } else {
-      failing.remove(witness);
-      saved.add(witness);
-    }
+  void noteFailingDisk(NodeId witness) {
+    failing.add(witness);
+  }
+
+  void noteSavedBy(NodeId witness) {
+    failing.remove(witness);
+    saved.add(witness);
   }
 
   void add(NodeId witness, List<LogEnd> ends) {

@@ -124,6 +124,60 @@ class AbsentWitnessTest {
     }
   }
 
+  /**
+   * With its link to b cut, a pairs with c, which stays free. A copy of c's folder then starts on
+   * another machine while a's disk is full, so only b can save that it did.
+   */
+  @Test
+  void pairedWitnessWithAFullDiskDoesNotForgetAMovedFolder() {
+    cluster.world.network().block(a, b);
+    cluster.world.network().block(b, a);
+    cluster.world.runFor(Pairings.ABSENCE.plusSeconds(2));
+    cluster.node(c).kill();
+    DiskImage original = cluster.node(c).disk().copy();
+    byte[] note = cluster.note(c).read();
+    cluster.node(a).disk().fill();
+    cluster.node(c).crash();
+    cluster.start(c);
+    cluster.world.runFor(ofSeconds(10));
+    List<String> problems = cluster.consensus(c).problems();
+    cluster.node(a).kill();
+    if (electsALeader()) {
+      cluster.write(5);
+    }
+    cluster.node(b).kill();
+
+    cluster.node(c).disk().restore(original);
+    cluster.node(c).restart();
+    cluster.note(c).write(note);
+    cluster.node(c).kill();
+    cluster.start(c);
+    cluster.node(a).disk().heal();
+    cluster.start(a);
+    if (electsALeader()) {
+      cluster.write(1);
+    }
+
+    assertThat(cluster.violations).isEmpty();
+    assertThat(problems).anyMatch(it -> it.contains("the disk of n0 takes no writes"));
+    cluster.world.network().heal();
+    cluster.start(b);
+    cluster.assertConverges();
+  }
+
+  @Test
+  void statusNamesTheFullDiskOfAPartnerThatCannotEndThePairing() {
+    goOnWithoutA();
+    cluster.node(b).disk().fill();
+    cluster.start(a);
+    cluster.world.runFor(ofSeconds(10));
+    assertThat(cluster.consensus(c).problems())
+        .anyMatch(it -> it.contains("the disk of n1 takes no writes"))
+        .noneMatch(it -> it.contains("start n1"));
+    cluster.node(b).disk().heal();
+    cluster.assertConverges();
+  }
+
   @Test
   void pairingWaitsForTheUpgradeToFinish() {
     cluster.node(c).setRelease(Release.THIS);
