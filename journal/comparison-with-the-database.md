@@ -32,9 +32,16 @@ an event that was made after the reading follows, in the log, all that the readi
 An idle database makes no such event, and a read-only login cannot make one. Heartbeats with a query would, but they change the connector that an old pipeline depends on.
 So the server is asked what it has sent (`write_lsn`, or the state of the thread that sends the binary log), and the connector must then be quiet for 5 s. Where the login cannot see that, 30 s of silence count alone.
 
-That is an assumption, and it is wrong if Debezium has lost its database while its task runs. With MySQL the server's word can be wrong too, if the connection has died unnoticed.
-The comparison then writes current values ahead of the stream, and the stream's older ones replace them for a moment. It ends equal, and lifts nothing by itself.
-Dating the repair would keep those events out. It was not done, because MariaDB dates a change by its statement's start: a transaction that was open during the reading would be dropped, and stay lost for up to a day.
+Silence is no proof. Debezium may have lost its database while its task runs, and MySQL says that it has sent everything once the network has taken it.
+The first version left it at that. A test with a paused connection then showed a deleted item served again, and a title going back, when the stream caught up.
+
+| Option | Result |
+|---|---|
+| After a silence, only withhold and name the source | Not built. An idle database would never end equal, and a first read of one would never end. |
+| Date the repair, and let the write rules drop older events | Not built. MariaDB dates a change by its statement's start, so a transaction that was open during the reading would be lost unnoticed. The rules would drop deletes too. |
+| Date the repair, and have the connector keep older events from it | Chosen, in `LateEvents`. Each such event names the source and starts a comparison, which brings the open transaction's row. An item's delete goes through. |
+
+A lock keeps such a repair from coming between the look at an event's cell and its write. It covers the connector's own node, and not a reader on another node to which it has lent a partition in that very moment.
 
 ## The repair
 

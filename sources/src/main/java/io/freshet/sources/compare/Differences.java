@@ -37,7 +37,8 @@ final class Differences {
     configuration = subject.context().configuration();
     group = subject.group();
     long own = subject.stream();
-    ownPlaces = ofTopics.or(place -> place.stream() == own);
+    long ahead = LateEvents.streamOf(subject.source());
+    ownPlaces = ofTopics.or(place -> place.stream() == own || place.stream() == ahead);
     isOnlySource = subject.cluster().configuration().sourcesOf(subject.filled()).size() == 1;
   }
 
@@ -235,7 +236,7 @@ final class Differences {
     }
     return cell.latest() == null
         && (cell.marks().valueAt() != null
-            || (group.required() && owner.marks().lastDelete() != null));
+            || (group.required() && owner.marks().lastDelete() != null && owner.marks().lastDelete().hasSource()));
   }
 
   private static boolean hasAnotherLife(TableRow row, Cell cell) {

@@ -1,5 +1,7 @@
 package io.freshet.sources.compare;
 
+import java.util.function.Predicate;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -101,12 +103,17 @@ final class Inventory implements AutoCloseable {
    */
   void tickOff(Fence fence, Differences differences, Suspects suspects, Tally tally)
       throws SQLException, IOException, InterruptedException {
-    Map<ItemId, Long> unmet = new LinkedHashMap<>();
+    Map<ItemId, Predicate<Cell>> unmet = new LinkedHashMap<>();
     boolean needsLargeValues = false;
     Sweep.Cursor cursor = Sweep.Cursor.START;
     for (Future<Staging.Page> asked = scan(cursor, false); cursor != null; ) {
       Staging.Page page = Task.await(asked);
-      long fenced = context.staging().sequenceOf(fence, cursor.shard());
+      long sequence = context.staging().sequenceOf(fence, cursor.shard());
+      // A split dates every cell that it moves.
+      Predicate<Cell> isNewer =
+          fence.sequences().containsKey(cursor.shard())
+              ? cell -> cell.changedAt() > sequence
+              : cell -> cell.attestedAt() > sequence;
       cursor = cursor.after(page, context);
       if (cursor != null) {
         asked = scan(cursor, needsLargeValues);
@@ -120,7 +127,7 @@ final class Inventory implements AutoCloseable {
           long digest = digests.get(id);
           if (digest == IdDigests.ABSENT) {
             if (!item.row().isDeleted() && differences.mayNeedARow(cell)) {
-              unmet.put(id, fenced);
+              unmet.put(id, isNewer);
             }
           } else if (cell.isLeftOut() && !hiding.isEmpty()) {
             leftOut++;
@@ -160,10 +167,10 @@ final class Inventory implements AutoCloseable {
   }
 
   /**
-   * @param fences by id, the fence's sequence in its shard
+   * @param isNewer by id, whether its cell is from after the fence
    */
   private Map<ItemId, Row> rowless(
-      List<ItemId> ids, Map<ItemId, Long> fences, Differences differences, Tally tally)
+      List<ItemId> ids, Map<ItemId, Predicate<Cell>> isNewer, Differences differences, Tally tally)
       throws InterruptedException {
     Map<ItemId, Row> rowless = new LinkedHashMap<>();
     subject
@@ -175,7 +182,7 @@ final class Inventory implements AutoCloseable {
               tally.noteUnchecked(
                   "some values that requests wrote have no row in the table, and are kept");
             }
-          } else if (cell.changedAt() > requireNonNull(fences.get(id))) {
+          } else if (requireNonNull(isNewer.get(id)).test(cell)) {
             tally.excused++;
           } else {
             rowless.put(id, stored);

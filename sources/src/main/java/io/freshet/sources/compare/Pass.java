@@ -138,10 +138,6 @@ final class Pass {
       inventory.forTheRest(this::suspect);
     }
     suspects.settle();
-    if (Task.await(context.staging().fence()).sequences().size() != fence.sequences().size()) {
-      throw new UnavailableException(
-          "a shard was split during the comparison, so that starts again");
-    }
     contradictions.publish();
     return tally.compared;
   }

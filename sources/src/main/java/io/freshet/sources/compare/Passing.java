@@ -53,6 +53,7 @@ final class Passing {
     private long written = -1;
     private long quietSince;
     private boolean isReached;
+    private boolean isProven;
 
     private Goal(Server.Mark mark) {
       this.mark = mark;
@@ -60,13 +61,26 @@ final class Passing {
 
     /** Whether the topics have every change that they will ever get from before the mark. */
     boolean isReached() throws SQLException, IOException, InterruptedException {
-      isReached = isReached || isShown(feed.reached()) || isIdle();
+      if (!isReached) {
+        isProven = isShown(feed.reached());
+        isReached = isProven || isIdle();
+      }
       return isReached;
+    }
+
+    /** Whether the stream has shown that. A connector that is silent may only be held up. */
+    boolean isProven() {
+      return isProven;
+    }
+
+    /** A change with a later time was made after the mark, whichever server has dated it. */
+    long millis() {
+      return mark.millis() + LogOrder.CLOCKS_MILLIS;
     }
 
     /** A change that was made after the mark follows, in the log, all that was committed before. */
     private boolean isShown(Feed.Reached reached) {
-      long after = mark.millis() + LogOrder.CLOCKS_MILLIS;
+      long after = millis();
       return reached.changedUpTo() > after
           || reached.committed().stream()
               .map(StreamPoint::ofOffset)

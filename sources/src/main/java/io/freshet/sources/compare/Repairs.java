@@ -68,7 +68,11 @@ final class Repairs {
     contradictions = questions;
   }
 
-  void apply(List<Confirmed> all) throws InterruptedException {
+  /**
+   * @param aheadUntil if the stream is not proven to have passed the rows' reading, the database's
+   *     time of that; else 0
+   */
+  void apply(List<Confirmed> all, long aheadUntil) throws InterruptedException {
     List<Change> live = new ArrayList<>();
     List<Change> bulk = new ArrayList<>();
     List<Confirmed> unfit = new ArrayList<>();
@@ -98,9 +102,18 @@ final class Repairs {
     if (first.isPresent()) {
       alarm.raise(first.get());
       withhold(unfit);
-      write(Origin.live(subject.source()), live);
-      write(Origin.bulk(subject.source()), bulk);
+      write(Origin.live(subject.source()), dated(live, aheadUntil));
+      write(Origin.bulk(subject.source()), dated(bulk, aheadUntil));
     }
+  }
+
+  /** Gives each change the place by which {@link LateEvents} keeps older events from undoing it. */
+  private List<Change> dated(List<Change> changes, long aheadUntil) {
+    if (aheadUntil == 0) {
+      return changes;
+    }
+    Change.Place place = new Change.Place(LateEvents.streamOf(subject.source()), aheadUntil);
+    return changes.stream().map(change -> change.placedAt(place, null)).toList();
   }
 
   /** The write that an operator has approved; null if there is none. */

@@ -120,8 +120,9 @@ final class Suspects {
     }
     gathered.clear();
     while (!waiting.isEmpty() && waiting.getFirst().goal().isReached()) {
-      passing.awaitStream(waiting.getFirst().goal(), () -> false);
-      confirm(waiting.removeFirst());
+      Batch batch = waiting.removeFirst();
+      passing.awaitStream(batch.goal(), () -> false);
+      confirm(batch, batch.goal().isProven());
     }
   }
 
@@ -173,10 +174,11 @@ final class Suspects {
 
   private void settleWaiting() throws SQLException, IOException, InterruptedException {
     if (!waiting.isEmpty()) {
-      passing.awaitStream(waiting.getLast().goal(), this::haveAllGone);
-    }
-    while (!waiting.isEmpty()) {
-      confirm(waiting.removeFirst());
+      Passing.Goal last = waiting.getLast().goal();
+      passing.awaitStream(last, this::haveAllGone);
+      while (!waiting.isEmpty()) {
+        confirm(waiting.removeFirst(), last.isProven());
+      }
     }
   }
 
@@ -193,7 +195,7 @@ final class Suspects {
     return waiting.stream().allMatch(batch -> batch.suspects().isEmpty());
   }
 
-  private void confirm(Batch batch) throws SQLException, InterruptedException {
+  private void confirm(Batch batch, boolean isProven) throws SQLException, InterruptedException {
     long fitting = BYTES_AT_ONCE * batch.suspects().size() / batch.bytes();
     for (List<Suspect> some :
         Lists.partition(batch.suspects(), Math.clamp(fitting, 1, WRITES_AT_ONCE))) {
@@ -206,7 +208,7 @@ final class Suspects {
         }
       }
       dropThoseThatAgreeNow(confirmed);
-      repairs.apply(List.copyOf(confirmed.values()));
+      repairs.apply(List.copyOf(confirmed.values()), isProven ? 0 : batch.goal().millis());
     }
   }
 

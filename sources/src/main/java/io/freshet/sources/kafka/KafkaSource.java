@@ -1,5 +1,7 @@
 package io.freshet.sources.kafka;
 
+import io.freshet.sources.compare.LateEvents;
+
 import static io.freshet.sources.kafka.KafkaClients.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNull;
 
@@ -108,6 +110,8 @@ public final class KafkaSource implements Source {
   /** Null unless it is compared with its database. */
   final @Nullable Schedule comparisons;
 
+  private final LateEvents lateEvents;
+
   final String name;
 
   /** The most that may read its partitions at once. */
@@ -183,6 +187,7 @@ public final class KafkaSource implements Source {
             topics,
             connectCheck,
             Upstream.listFor(block, tables, reader.values.mapping(), filled, ofItems));
+    lateEvents = new LateEvents(name);
     comparisons =
         upstream.login() != null && connectCheck != null
             ? Schedule.of(block.get("database"))
@@ -373,7 +378,8 @@ public final class KafkaSource implements Source {
   @Override
   public Context viewOf(Context cluster, Activity activity) {
     Context view = rowsIn(cluster, activity);
-    return isDebezium ? ImagesBefore06.over(view) : view;
+    Context ofEvents = isDebezium ? ImagesBefore06.over(view) : view;
+    return comparisons == null ? ofEvents : lateEvents.guarding(ofEvents);
   }
 
   private Context rowsIn(Context cluster, Activity activity) {

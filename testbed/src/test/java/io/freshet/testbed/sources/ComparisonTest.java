@@ -1,5 +1,9 @@
 package io.freshet.testbed.sources;
 
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.Statement;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
@@ -421,6 +425,40 @@ class ComparisonTest {
       rig.expect("v6", "videos", "deleted");
       Rig.eventually(() -> assertThat(shop.doubts()).doesNotContain(Doubt.OVERDUE));
       assertThat(rig.sources.audits().join()).allMatch(audit -> audit.repaired() == 0);
+    }
+  }
+
+  /** Connect shows the task as running, and the server has handed its whole log to the network. */
+  @Test
+  void debeziumThatWasOnlyHeldUpTakesNoValueBack() throws Exception {
+    try (Shop shop = new Shop("mysql");
+        Relay wire = new Relay(URI.create(shop.database.url()).getPort())) {
+      shop.capture(Map.of("database.port", Integer.toString(wire.port())));
+      Rig rig = shop.startCompared("");
+      shop.run("update VIDEOS set title = 'streamed' where id = 'v0'");
+      rig.expect("v0", "videos", "{'title':'streamed'}");
+      wire.pause();
+      shop.run(
+          """
+          update VIDEOS set title = 'first' where id in ('v3', 'v4', 'v5');
+          insert into VIDEOS values ('v10', 'first');
+          update VIDEOS set title = 'second' where id in ('v3', 'v10');
+          delete from VIDEOS where id = 'v4'
+          """);
+      try (Connection open = shop.database.connect();
+          Statement statement = open.createStatement()) {
+        statement.execute("begin; update " + shop.videos + " set title = 'open' where id = 'v5'");
+        assertThat(ComparedServers.audit(rig)).containsExactlyInAnyOrder("v3", "v4", "v5", "v10");
+        statement.execute("commit");
+      }
+      Set<String> served = rig.watchServed("videos");
+      wire.resume();
+
+      rig.expect("v4", "videos", "deleted");
+      rig.expect("v5", "videos", "{'title':'open'}");
+      shop.awaitHealthy();
+      assertThat(served).doesNotContain("v3 {'title':'first'}", "v4 {'title':'first'}", "v10 {'title':'first'}");
+      assertThat(rig.shown("v3", "videos")).isEqualTo("{'title':'second'}");
     }
   }
 

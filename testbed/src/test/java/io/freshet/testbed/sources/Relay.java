@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import java.util.concurrent.CompletableFuture;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +18,7 @@ final class Relay implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Set<Socket> silenced = ConcurrentHashMap.newKeySet();
   private final AtomicLong bytesToBreak = new AtomicLong();
+  private volatile CompletableFuture<Boolean> resumed = CompletableFuture.completedFuture(true);
 
   Relay(int target) throws IOException {
     Thread.startVirtualThread(() -> accept(target));
@@ -28,6 +31,15 @@ final class Relay implements AutoCloseable {
   /** They pass nothing any more, not even their end. */
   void silenceOpenConnections() {
     silenced.addAll(sockets);
+  }
+
+  /** Keeps all bytes back until {@link #resume}, and loses none. */
+  void pause() {
+    resumed = new CompletableFuture<>();
+  }
+
+  void resume() {
+    resumed.complete(true);
   }
 
   /** The connection that passes the last of so many more bytes is closed in mid-flight. */
@@ -58,6 +70,7 @@ final class Relay implements AutoCloseable {
     try {
       for (int count;
           (count = from.getInputStream().read(bytes)) >= 0 && !silenced.contains(to); ) {
+        resumed.join();
         long left = bytesToBreak.addAndGet(-count);
         if (left <= 0 && left + count > 0) {
           from.close();
@@ -75,6 +88,7 @@ final class Relay implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    resume();
     door.close();
     for (Socket socket : sockets) {
       socket.close();
