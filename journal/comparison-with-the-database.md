@@ -55,6 +55,9 @@ A missing row is a withdrawal. No share of missing rows needs a yes, as it does 
 
 A takedown or a delete that only the table contradicts stands. The table may be a restored or a wrong one, and to reveal cannot be undone. Each is a dead letter whose position holds the cell's version, and `sources resume` approves just those that exist.
 
+A cell that the connector holds for a waiting change was first left alone. A random run then ended with an item hidden for good: its node was killed during such a hold, and the broker dropped the change.
+So a hold that outlasts the wait for the stream is now a difference like any other.
+
 ## Finding rows that are gone
 
 To ask the table for each of staging's ids needs the inverse of every spelling, and random reads. Instead the pass keeps a hash of each id that it meets, in a mapped file, and then scans staging's marks.
@@ -67,3 +70,19 @@ A filter on the values of `hide_when` would make the frequent pass cheaper, but 
 With `database`, no snapshot, compacted topic or lookup is swept, no first read is inferred from a topic's head, and none of their questions is asked. That code stays for sources without a login.
 
 
+## Measurements
+
+`ComparisonTimingTest` had 10 million rows in PostgreSQL 15, one node, and 5,000 skewed changes a second through real Debezium. The machine's 32 cores were shared, at a load average of 45 to 160. Each figure is of one run, and the two designs were not alternated.
+
+| Step | Result |
+|---|---|
+| Ids and hiding fields, with a random read of staging for each row | 214 s at a load of about 100. Staging's workers took two cores, and the node's loop two thirds of one. The source would always have been overdue. |
+| The same, ticked off in one scan of staging | 69 s and 66 s at a load of about 60, and 123 s beside a pass over all fields. The database ran 2,083 queries, for 6 s. |
+| All fields, which still reads each row at random | 10 to 17 s for each million rows, and 150 s in all |
+| Loading 8.9 million missing rows, with the first design | 18.6 minutes. One thread examines and writes them. |
+| False differences | None, in three whole passes over ids and one over all fields with the second design, and one over ids with the first |
+
+The second run's table was filled by an import after 770,000 rows, to save time. Its shard was split twice meanwhile. Each split then restarted the pass, and so the source was named as overdue for 45 s.
+A pass now goes on through a split, which was not timed again.
+
+At this rate the ids of 900 million rows take about 100 minutes on one node, so such a source needs `compare_hiding_seconds` of five hours. To keep five minutes there, each shard would have to digest its own ids, and the table be read in parallel ranges.

@@ -48,7 +48,7 @@ final class Differences {
     if (stored.isDeleted()) {
       return subject.isOwner() && wasDeletedByAnEvent(cell);
     }
-    if (isHeldByItsReader(cell)
+    if (cell.isHeldForOtherSpelling()
         || cell.waitsForNextLife()
         || (!hides(row) && isOfAnotherItem(row, stored))) {
       return false;
@@ -69,7 +69,10 @@ final class Differences {
   /** Whether staging serves or keeps something that only a row of the table would justify. */
   boolean lacksItsRow(Row stored) {
     Cell cell = stored.cell(group.id());
-    if (stored.isDeleted() || isHeldByItsReader(cell) || cell.waitsForNextLife() || !isOwn(cell)) {
+    if (stored.isDeleted()
+        || cell.isHeldForOtherSpelling()
+        || cell.waitsForNextLife()
+        || !isOwn(cell)) {
       return false;
     }
     if (cell.isWithdrawn() && cell.owed() == null) {
@@ -213,11 +216,6 @@ final class Differences {
     return Fields.of(values);
   }
 
-  /** Whoever has placed such a hold lifts it, and no row of this id speaks against it. */
-  private static boolean isHeldByItsReader(Cell cell) {
-    return cell.isInDoubt() || cell.isHeldForOtherSpelling();
-  }
-
   /** A request may delete an item whose row stays. */
   private static boolean wasDeletedByAnEvent(Cell owner) {
     Change.Place delete = owner.marks().lastDelete();
@@ -236,7 +234,9 @@ final class Differences {
     }
     return cell.latest() == null
         && (cell.marks().valueAt() != null
-            || (group.required() && owner.marks().lastDelete() != null && owner.marks().lastDelete().hasSource()));
+            || (group.required()
+                && owner.marks().lastDelete() != null
+                && owner.marks().lastDelete().hasSource()));
   }
 
   private static boolean hasAnotherLife(TableRow row, Cell cell) {

@@ -1,5 +1,7 @@
 package io.freshet.sources.compare;
-import org.jspecify.annotations.Nullable;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import io.freshet.model.Cell;
@@ -22,12 +24,11 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps reads from going back if a connector that seemed idle was only held up. A repair that rests
@@ -62,7 +63,8 @@ public final class LateEvents {
 
   /** The context whose events and repairs take this step. */
   public Context guarding(Context context) {
-    Stored<Long> stored = new Stored<>(context.metadata(), "sources/comparison-ahead/" + source, Long.class);
+    Stored<Long> stored =
+        new Stored<>(context.metadata(), "sources/comparison-ahead/" + source, Long.class);
     AtomicBoolean isLoaded = new AtomicBoolean();
     WriteStep step =
         (origin, changes) -> {
@@ -70,9 +72,12 @@ public final class LateEvents {
             latest.accumulateAndGet(requireNonNullElse(stored.get(), 0L), Math::max);
             isLoaded.set(true);
           }
-          long repairedAt = changes.stream().mapToLong(change -> timeOf(placeOf(change))).max().orElse(0);
+          long repairedAt =
+              changes.stream().mapToLong(change -> timeOf(placeOf(change))).max().orElse(0);
           if (repairedAt > latest.get()) {
-            latest.accumulateAndGet(stored.update(last -> Math.max(repairedAt, requireNonNullElse(last, 0L))), Math::max);
+            latest.accumulateAndGet(
+                stored.update(last -> Math.max(repairedAt, requireNonNullElse(last, 0L))),
+                Math::max);
           }
           Lock turn = repairedAt == 0 ? turns.readLock() : turns.writeLock();
           turn.lockInterruptibly();
@@ -115,7 +120,9 @@ public final class LateEvents {
           "Debezium has sent changes from before their rows were read from the table");
     }
     Iterator<WriteResult> answers = Task.await(WriteStep.send(context, origin, others)).iterator();
-    return IntStream.range(0, changes.size()).mapToObj(i -> late.get(i) ? PASSED : answers.next()).toList();
+    return IntStream.range(0, changes.size())
+        .mapToObj(i -> late.get(i) ? PASSED : answers.next())
+        .toList();
   }
 
   /** An item's delete is final whenever it was made, and a hold serves nothing. */
@@ -131,7 +138,8 @@ public final class LateEvents {
 
   /** 0 unless such a repair is the cell's last word. */
   private long repairedAt(Cell cell) {
-    return Math.max(timeOf(cell.marks().valueAt()), cell.isWithdrawn() ? timeOf(cell.marks().lastDelete()) : 0);
+    return Math.max(
+        timeOf(cell.marks().valueAt()), cell.isWithdrawn() ? timeOf(cell.marks().lastDelete()) : 0);
   }
 
   private long timeOf(Change.@Nullable Place place) {

@@ -8,7 +8,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Row;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.Names;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.capture.ConnectorSettings;
 import io.freshet.sources.sql.Dialect;
 import io.freshet.sources.support.Context;

@@ -208,7 +208,12 @@ final class Suspects {
         }
       }
       dropThoseThatAgreeNow(confirmed);
-      repairs.apply(List.copyOf(confirmed.values()), isProven ? 0 : batch.goal().millis());
+      // A reader's hold may have lost its change to a gap, or the change may still be waiting.
+      boolean mayBeAhead =
+          !isProven
+              || confirmed.values().stream()
+                  .anyMatch(each -> each.stored().cell(subject.group().id()).isInDoubt());
+      repairs.apply(List.copyOf(confirmed.values()), mayBeAhead ? batch.goal().millis() : 0);
     }
   }
 

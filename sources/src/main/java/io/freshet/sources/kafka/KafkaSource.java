@@ -1,7 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.sources.compare.LateEvents;
-
 import static io.freshet.sources.kafka.KafkaClients.BROKER_PATIENCE;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +15,7 @@ import io.freshet.sources.audit.Check;
 import io.freshet.sources.children.ChildCopier;
 import io.freshet.sources.children.StrayCopies;
 import io.freshet.sources.compare.ComparisonCheck;
+import io.freshet.sources.compare.LateEvents;
 import io.freshet.sources.compare.Schedule;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.resolve.LaterItems;

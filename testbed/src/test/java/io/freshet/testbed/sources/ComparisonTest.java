@@ -1,12 +1,9 @@
 package io.freshet.testbed.sources;
 
-import java.net.URI;
-import java.sql.Connection;
-import java.sql.Statement;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
@@ -16,7 +13,10 @@ import io.freshet.model.Version;
 import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Stored;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -268,6 +268,10 @@ class ComparisonTest {
   void onlyAYesLiftsWhatTheTableContradicts() throws Exception {
     try (Shop shop = new Shop("mysql").busy()) {
       Rig rig = shop.startCompared("");
+      // Such a hold is left if the broker drops a waiting change while its node is down.
+      Version held = rig.cell("v6", "videos").version();
+      rig.write(
+          new Change.Withhold(ItemId.of("v6"), rig.group("videos"), held, Cell.CHANGE_IN_DOUBT));
       shop.run("delete from VIDEOS where id = 'v3'");
       rig.expect("v3", "videos", "deleted");
       shop.runUnlogged(
@@ -280,6 +284,7 @@ class ComparisonTest {
       Rig.eventually(
           () -> assertThat(shop.doubts()).containsExactly(Doubt.CONTRADICTED, Doubt.CONTRADICTED));
       rig.expect("v4", "videos", "{'title':'new'}");
+      rig.expect("v6", "videos", "{'title':'old'}");
       assertThat(shop.served()).doesNotContain("v1", "v2", "v3");
       assertThat(rig.letters("verdicts"))
           .hasSize(2)
@@ -457,7 +462,8 @@ class ComparisonTest {
       rig.expect("v4", "videos", "deleted");
       rig.expect("v5", "videos", "{'title':'open'}");
       shop.awaitHealthy();
-      assertThat(served).doesNotContain("v3 {'title':'first'}", "v4 {'title':'first'}", "v10 {'title':'first'}");
+      assertThat(served)
+          .doesNotContain("v3 {'title':'first'}", "v4 {'title':'first'}", "v10 {'title':'first'}");
       assertThat(rig.shown("v3", "videos")).isEqualTo("{'title':'second'}");
     }
   }
