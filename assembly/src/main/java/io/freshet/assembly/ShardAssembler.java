@@ -80,6 +80,7 @@ final class ShardAssembler {
   private long cut;
   private long waitingSinceNanos;
   private boolean fetching;
+  private boolean fetchFailed;
   private boolean releasing;
   private long releasingSinceNanos;
   private boolean releasesFail;
@@ -287,7 +288,8 @@ final class ShardAssembler {
     }
     long now = env.loop().nanoTime();
     long due = generations.dueNanos();
-    if (due - now > 0 && noticed - front < CommitTick.CHANGES_WORTH_A_ROUND) {
+    // A fetch may fail at once for as long as this node lacks the shard's configuration.
+    if (due - now > 0 && (fetchFailed || noticed - front < CommitTick.CHANGES_WORTH_A_ROUND)) {
       wakeAt(due);
       return;
     }
@@ -299,6 +301,7 @@ final class ShardAssembler {
             .fetch(front, noticed)
             .handle((reply, failure) -> {
               fetching = false;
+              fetchFailed = failure != null;
               if (failure == null && !stopped) {
                 publish(reply);
               }
