@@ -77,7 +77,7 @@ The gap is of a kind of its own, because a plain topic has no reload, and its op
 With `--without recovery-fence`, 1 of 30 seeds read a deleted item at an earlier version.
 
 On the last builds, 150 of 150 seeds on 10 nodes held, and one seed on 201 nodes, which went through three recoveries. A last run of 220 seeds on 7 nodes failed 22.
-In 21 the script waited for ever, apparently because it no longer believed an emptied member that had become the leader. Only seeds 1 to 12 were run again after mending that.
+In 21 the script waited for ever, because it no longer believed an emptied member that had become the leader. After mending that, seeds 1 to 74 were run again and held; they include 10 of the 21.
 In seed 193 an assembler that lacked its shard's configuration repeated a failing fetch without a pause, once its backlog was large. It now waits for its next generation's time.
 
 ## While the keepers are away
