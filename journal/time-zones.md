@@ -33,4 +33,4 @@ For a time that occurs twice, the later moment starts the serving, and the earli
 ## What is left
 
 A change of zone does not move stored values, and a resend would then conflict. So it is refused unless no stored value can rest on the old zone, or the table is read again.
-A field that held times before `serve` named it may still have some that were taken for UTC. Nothing shows that. A backup does not say which bounds were noted, so after a restore all count as older ones.
+A field that held times before `serve` named it may still have some that were taken for UTC. Nothing shows that. A backup does not say which bounds were noted, so a restore notes none itself. But a cluster that was started with the backup's `groups.yaml` has already noted them all, and refuses their times without a zone.

@@ -48,7 +48,7 @@ class PartialEventsTest {
       Collections.shuffle(events, random);
 
       Set<Change> refused = new HashSet<>();
-      Row row = play(events, refused);
+      Row row = play(CONFIGURATION, events, refused);
       boolean mustHide = CONFIGURATION.hidesEver(CONFIGURATION.group(0), Fields.of(lastStated));
       boolean hides = CONFIGURATION.hidesEver(CONFIGURATION.group(0), row.cell(0).fields());
       // A refused event is a dead letter, which keeps its item hidden.
@@ -59,6 +59,47 @@ class PartialEventsTest {
       }
     }
     assertThat(Math.min(hidden, served)).isGreaterThan(500);
+  }
+
+  @Test
+  void tombstoneTakesALateTakedownAndALatePardonAsItsItemWould() {
+    Configuration configuration =
+        Configuration.parse(
+            """
+            owner: catalog
+            groups:
+              catalog: {fields: {n: long}}
+              verdict: {fields: {n: long, state: keyword}, hide_when: {state: [down]}}
+            """);
+    ItemId id = ItemId.of("a");
+    Change first = new Change.Put(id, 0, Version.of(1), Fields.of(1L));
+    Change delete = new Change.Delete(id, 0, Version.of(2));
+    Change creation = new Change.Create(id, 0, Version.of(3), Fields.of(3L), null);
+    Change takedown = new Change.Put(id, 1, Version.of(1), Fields.of(1L, "down"));
+    Change pardon = new Change.Put(id, 1, Version.of(2), Fields.of(2L, "listed"));
+    Change partial =
+        new Change.Put(id, 1, Version.of(3), Fields.of(3L).noting(new Unstated(Set.of(1), 0)));
+
+    for (List<Change> late :
+        List.of(List.of(takedown), List.of(takedown, pardon), List.of(pardon, takedown))) {
+      List<Change> verdicts = new ArrayList<>(late);
+      verdicts.addFirst(partial);
+      for (int deleted = 0; deleted <= verdicts.size(); deleted++) {
+        for (int created = deleted; created <= verdicts.size(); created++) {
+          List<Change> events = new ArrayList<>(verdicts);
+          events.add(created, creation);
+          events.add(deleted, delete);
+          events.addFirst(first);
+
+          Set<Change> refused = new HashSet<>();
+          Row row = play(configuration, events, refused);
+          assertThat(refused).isEmpty();
+          assertThat(configuration.group(1).hides(row.cell(1).fields()))
+              .as("%s", events)
+              .isEqualTo(!late.contains(pardon));
+        }
+      }
+    }
   }
 
   private static Change event(long version, Object[] lastStated, Random random) {
@@ -78,19 +119,20 @@ class PartialEventsTest {
     return new Change.Put(ItemId.of("a"), 0, Version.of(version), fields);
   }
 
-  private static Row play(List<Change> events, Set<Change> refused) {
+  private static Row play(Configuration configuration, List<Change> events, Set<Change> refused) {
     Row row = Row.EMPTY;
     long sequence = 0;
     for (Change event : events) {
       WriteRules.Decision decision =
-          new WriteRules(CONFIGURATION, row, _ -> Fields.EMPTY, false, ++sequence).decide(event);
+          new WriteRules(configuration, row, _ -> Fields.EMPTY, false, ++sequence).decide(event);
       assertThat(decision.outcome()).as("%s in %s", event, events).isNotEqualTo(Outcome.CONFLICT);
       if (decision.outcome() == Outcome.INVALID) {
         refused.add(event);
       } else if (decision.row() != null) {
         Version before = row.cell(0).version();
         row = Row.wrap(decision.row().bytes());
-        assertThat(before != null && before.isAfter(row.cell(0).version())).isFalse();
+        assertThat(before != null && !row.isDeleted() && before.isAfter(row.cell(0).version()))
+            .isFalse();
       }
     }
     return row;

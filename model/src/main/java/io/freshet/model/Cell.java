@@ -90,6 +90,14 @@ public record Cell(
     return version != null && marks.given() != null ? marks.given() : version;
   }
 
+  /** Whether every version that is known above this one has left out some field that can hide. */
+  public boolean hasOnlyOmissionsAfter(Version earlier) {
+    Version stored = sourceVersion();
+    return stored != null
+        && stored.isAfter(earlier)
+        && marks.lastStated().values().stream().anyMatch(earlier::isAfter);
+  }
+
   /** The source's version of the value or, if there is none, the floor. */
   public @Nullable Version statedVersion() {
     return marks.given() != null ? marks.given() : version;

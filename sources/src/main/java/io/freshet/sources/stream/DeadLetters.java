@@ -202,6 +202,9 @@ public final class DeadLetters {
       withheld = placeholders.above(cell, null);
     } else if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
       withheld = placeholders.above(cell, version);
+    } else if (version != null && cell.hasOnlyOmissionsAfter(version)) {
+      // The event has lost by its version, but may be the last word on a field that can hide.
+      withheld = placeholders.above(cell, null);
     }
     boolean isNext = event.leavesOutValues() && version != null && version.isAfter(cell.latest());
     return Letter.of(

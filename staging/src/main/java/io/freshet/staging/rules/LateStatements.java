@@ -67,7 +67,7 @@ final class LateStatements {
     return Fields.of(values);
   }
 
-  /** What becomes of a change that has lost to a higher version. */
+  /** What becomes of a change that has lost to a higher version, or has met a tombstone. */
   static Decision after(Step step, Change change, Decision lost) {
     Row row = lost.row() != null ? lost.row() : step.row();
     GroupSpec group = step.configuration().group(change.group());
@@ -86,7 +86,11 @@ final class LateStatements {
       return lost;
     }
     try {
-      return taking(step, change, late, row, lost);
+      Decision taken = taking(step, change, late, row, lost);
+      // A tombstone answers in the same way, whatever it keeps for the next item.
+      return lost.outcome() == Outcome.DELETED && taken.row() != null
+          ? step.changed(Outcome.DELETED, requireNonNull(lost.version()), taken.row())
+          : taken;
     } catch (InvalidInputException e) {
       return WriteRules.refusal(e);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Unstated;
 import io.freshet.model.config.Configuration;
@@ -52,6 +53,10 @@ final class Omissions {
     }
     Omissions omissions = new Omissions(step, group);
     Cell cell = after.cell(group.id());
+    if (decision.outcome() == Outcome.SUPERSEDED && !omissions.changesWhatIsInherited(cell)) {
+      // A replay that loses only ends its hold, though the value is then served at a new version.
+      return decision;
+    }
     String refusal = omissions.refusal(change, value, unstated, cell);
     if (refusal != null) {
       return Decision.invalid(refusal);
@@ -73,14 +78,12 @@ final class Omissions {
       return null;
     }
     boolean passesUnread = passesAnUnreadVersion(change, value);
-    boolean endsEarlierTakedown =
-        before.marks().lineage().hasTakedown() && !after.marks().lineage().hasTakedown();
     List<String> needed =
         group.fields().stream()
             .filter(field -> unstated.fields().contains(field.id()))
             .filter(field ->
                 passesUnread
-                    || (endsEarlierTakedown && group.hideWhen().containsKey(field.id()))
+                    || (endsEarlierTakedown(after) && group.hideWhen().containsKey(field.id()))
                     || lifts(field.id(), value.fields(), unstated.readAtMillis()))
             .map(FieldSpec::name)
             .toList();
@@ -97,7 +100,16 @@ final class Omissions {
   private boolean hasAnotherValue(Cell after) {
     return !Objects.equals(before.version(), after.version())
         || (before.owed() != null && after.owed() == null)
+        || changesWhatIsInherited(after);
+  }
+
+  private boolean changesWhatIsInherited(Cell after) {
+    return endsEarlierTakedown(after)
         || !before.marks().earlier().binding().equals(after.marks().earlier().binding());
+  }
+
+  private boolean endsEarlierTakedown(Cell after) {
+    return before.marks().lineage().hasTakedown() && !after.marks().lineage().hasTakedown();
   }
 
   /** The owner's value ends with its item, so the next item's lifts nothing. */

@@ -106,7 +106,7 @@ public final class WriteRules {
         Omissions.areIn(change)
             ? Omissions.decide(step, change, this::decideAsStated)
             : decideAsStated(change);
-    return decision.outcome() == Outcome.SUPERSEDED
+    return decision.outcome() == Outcome.SUPERSEDED || decision.outcome() == Outcome.DELETED
         ? LateStatements.after(step, change, decision)
         : decision;
   }

@@ -109,6 +109,35 @@ class UnstatedFieldsTest extends KafkaFixture {
   }
 
   @Test
+  void unreadableEventHidesItsItemAfterANewerOneThatStatesNothing() {
+    rig = new Rig(shop(""), folder).start();
+    event(2, "'title':'partial'");
+    settle();
+    event(1, "'title':'first','verdict':'taken_down'");
+    settle();
+    rig.sources.replay("events", ALL).join();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("pending");
+    assertThat(rig.letters("events")).hasSize(1);
+
+    restart(shop("fields: {title: fields.title, state: fields.verdict}, ignore: [fields]"));
+    rig.sources.replay("events", ALL).join();
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'partial','state':'taken_down'}");
+    assertThat(rig.letters("events")).isEmpty();
+  }
+
+  @Test
+  void unreadableEventHidesNothingIfANewerOneHasStatedEveryField() {
+    rig = new Rig(shop(""), folder).start();
+    event(2, "'title':'whole','state':null,'from':null,'until':null,'creator':null");
+    event(3, "'title':'partial'");
+    settle();
+    event(1, "'title':'first','verdict':'taken_down'");
+    settle();
+
+    assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'partial'}");
+  }
+
+  @Test
   void omissionLiftsAsBeforeUntilTheUpgradeIsFinished() {
     rig = new Rig(shop(""), folder);
     rig.level = Release.LEVEL_06;
