@@ -180,14 +180,14 @@ final class MySqlTables {
         TableName parent =
             new TableName(key.getString("PKTABLE_CAT"), key.getString("PKTABLE_NAME"));
         boolean isUsed = columns.all().contains(column);
-        // The rows that go with their item's own row need no event.
+        // The rows that go with their item's own row need no event. Those that follow its id do.
         boolean endsWithItem = column.equals(columns.id()) && source.fillsOwner(parent);
         int onDelete = key.getInt("DELETE_RULE");
         boolean losesDeletes =
             onDelete == DatabaseMetaData.importedKeyCascade
                 ? !endsWithItem
                 : isUsed && acts(onDelete);
-        if (losesDeletes || (isUsed && !endsWithItem && acts(key.getInt("UPDATE_RULE")))) {
+        if (losesDeletes || (isUsed && acts(key.getInt("UPDATE_RULE")))) {
           objections.add(
               Objection.loss(
                       "the foreign key %s changes rows of %s, and the server does not log that"

@@ -95,8 +95,11 @@ final class Pass {
       tables.put(captured.topic() + " " + captured.table(), new Table(connection, feed, captured));
       connectors.add(captured.connector());
     }
-    passing =
-        new Passing(new Server(connection, Dialect.of(connection)), feed, connectors, listener);
+    Server server = new Server(connection, Dialect.of(connection));
+    for (ConnectorSettings connector : connectors) {
+      server.requireLogOf(connector);
+    }
+    passing = new Passing(server, feed, connectors, listener);
     differences = new Differences(subject, feed.ownPlaces());
     repairs = new Repairs(subject, differences, listener, tally);
     suspects = new Suspects(subject, passing, differences, repairs, tally, repeated);

@@ -1,6 +1,8 @@
 package io.freshet.sources.compare;
 
 import com.google.common.base.Splitter;
+import io.freshet.model.config.Names;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.capture.ConnectorSettings;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.sql.Dialect;
@@ -21,16 +23,27 @@ record Server(Connection connection, Dialect dialect) {
   private static final String NOW_IN_MYSQL = "select floor(unix_timestamp(now(3)) * 1000), 0";
 
   /**
-   * A change lies before its commit, so a standby must also have applied that, or all it has. A
-   * primary shows a logged commit only once its synchronous standbys have it.
+   * A change lies before its commit, so a standby must also have applied that. One that has been
+   * restarted may know no commit's time, and then shows that the transaction has ended, if there is
+   * one. A primary shows a logged commit only once its synchronous standbys have it.
    */
   private static final String HAS_COMMITTED =
       """
       select case when pg_is_in_recovery()
-        then pg_last_wal_replay_lsn() >= pg_last_wal_receive_lsn()
-          or extract(epoch from pg_last_xact_replay_timestamp()) * 1000 >= ?::bigint
+        then extract(epoch from pg_last_xact_replay_timestamp()) * 1000 >= ?::bigint
+          or pg_last_wal_replay_lsn() >= pg_last_wal_receive_lsn() and case when xid = 0 then true
+            when age not between 1 and least(next, 2147483647) then false
+            else txid_status(next - age) is distinct from 'in progress' end
         else not exists (select from pg_locks
-          where locktype = 'transactionid' and transactionid::text = ?::text) end
+          where locktype = 'transactionid' and transactionid::text = xid::text) end
+      from (select ?::bigint xid, txid_snapshot_xmax(txid_current_snapshot()) next) given,
+        lateral (select (next - xid) & 4294967295 age) since
+      """;
+
+  private static final String MAY_BE_READ =
+      """
+      select pg_is_in_recovery() or exists (select from pg_replication_slots
+        where slot_name = ? and database = current_database())
       """;
 
   /** The position is null for a role without {@code pg_read_all_stats}. */
@@ -71,6 +84,23 @@ record Server(Connection connection, Dialect dialect) {
             dialect == Dialect.POSTGRESQL ? NOW_IN_POSTGRESQL : NOW_IN_MYSQL,
             row -> new Mark(row.getLong(1), row.getLong(2)))
         .getFirst();
+  }
+
+  /**
+   * Refuses a server of PostgreSQL's that has a log of its own, such as a copy for tests or a
+   * logical replica. Its positions say nothing of the stream, and its rows are not the table's.
+   */
+  void requireLogOf(ConnectorSettings connector) throws SQLException {
+    String slot = connector.get("slot.name", "debezium");
+    // Connect shows a value from a provider of secrets only as its reference.
+    if (dialect == Dialect.POSTGRESQL
+        && connector.streams()
+        && !slot.contains("${")
+        && !Database.query(connection, MAY_BE_READ, row -> row.getBoolean(1), slot).getFirst()) {
+      throw new UnavailableException(
+          "the server of `database` lacks Debezium's replication slot %s. Start the connector, or let the url name the server that it reads or a physical replica of that"
+              .formatted(Names.quote(slot)));
+    }
   }
 
   /** Whether its queries see the stream up to a point. */

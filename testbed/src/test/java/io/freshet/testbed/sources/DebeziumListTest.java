@@ -359,6 +359,19 @@ class DebeziumListTest {
       run(mysql, "delete from @");
       rig.expect("1", "tags", "deleted");
     }
+    if (mysql.isMariaDb) {
+      run(
+          mysql,
+          """
+          drop table @_tags;
+          create table @_tags (n int primary key, video int, tag text,
+            foreign key (video) references @ (id) on delete cascade on update cascade)
+          """);
+      assertThatThrownBy(() -> admit(both))
+          .as("rows that follow a changed id without an event")
+          .hasMessageContainingAll("foreign key", "RESTRICT");
+      admit(both.replace("format:", "unchecked: true, format:"));
+    }
   }
 
   @Test
