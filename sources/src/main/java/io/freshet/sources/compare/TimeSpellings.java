@@ -57,7 +57,7 @@ record TimeSpellings(String mode) {
     if (mode.equals("isostring")) {
       return iso(
           "IsoTimestamp",
-          moment -> moment.toInstant(ZoneOffset.UTC).toString(),
+          moment -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(moment) + "Z",
           Instant.ofEpochMilli(LAST_MILLI).toString(),
           Instant.ofEpochMilli(FIRST_MILLI).toString());
     }
