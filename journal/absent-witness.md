@@ -30,7 +30,7 @@ Suppose that some copy of C's disk passes on B's word alone. Then B holds the id
 
 - **Writes after the pairing** were committed with B, whose verdict names its log's end. B's stamps usually condemn an old copy outright. If B has forgotten them, the copy backs no log shorter than B's.
 - **Writes before the pairing** lie before the stamp that B saved with the id. A copy from before that stamp is condemned by it.
-- **A copy cannot bring an ended pairing back,** since B takes ids only from a run that has passed its check.
+- **A copy cannot bring an ended pairing back,** since B takes ids only from a run that has passed its check. A run that passes with a shorter log than a witness's ends each pairing that B does not hold ([it did not at first](bugs/reboot-ends-wait-for-longer-log.md)).
 - **A folder that starts with its note,** while a copy has run elsewhere, either has the pairing and needs B, which refuses it. Or the copy made the pairing, and so has passed with A's word, and A refuses the folder.
 
 My first design let C pass whenever its own disk had a pairing and B did not condemn it. Two old copies, restored in turn, can defeat that if B has forgotten a few stamps. Holding the id ends that doubt.

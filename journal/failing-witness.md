@@ -28,7 +28,7 @@ A verdict has three jobs, and only one of them needs a write.
 For the third job, call the witness W. While its process lives, it knows the tenure, and whatever it acknowledges later follows that tenure in its log. It can forget only by a restart. So:
 
 - Before it answers from memory, W revokes its own note. Its next start then needs witnesses, unless the tenure has reached its disk by then.
-- Every verdict carries what the witness knows of the other peers' disks, and the asker takes over higher tenures.
+- Every verdict carries what the witness knows of the other peers' disks, and the asker takes over higher tenures. It keeps its own stamp if that [condemns the run](bugs/recalled-tenure-clears-old-disk.md).
 - The asker passes only if the peers that have not saved its tenure are too few to be a majority among themselves. So of three voters, one has saved it, and W must hear from that one.
   Of two voters, W is part of every majority, so the copy can commit nothing before W's disk has the tenure.
 - W confirms nothing from memory to a node that it is [paired](absent-witness.md) with, since W's next start may ask nobody else. This was missing at first, and [lost writes](bugs/paired-witness-forgets-moved-folder.md).

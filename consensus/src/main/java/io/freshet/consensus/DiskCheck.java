@@ -334,11 +334,20 @@ final class DiskCheck {
       if (place < 0 && peer.getSeenCount() < DISKS_KEPT_FOR_A_PEER) {
         peer.addSeen(0, seen.toBuilder().clearPairings());
       } else if (place >= 0 && BY_TENURE.compare(seen, peer.getSeen(place)) > 0) {
-        peer.setSeen(
-            place,
-            seen.toBuilder().clearPairings().addAllPairings(peer.getSeen(place).getPairingsList()));
+        peer.setSeen(place, withTenureOf(seen, peer.getSeen(place)));
       }
     }
+  }
+
+  /** A witness may have taken an old copy for current, so a stamp that condemns that run stays. */
+  private static Stamp.Builder withTenureOf(Stamp told, Stamp known) {
+    boolean isOld =
+        known.getVouches() == told.getVouches()
+            && known.getRun() != told.getRun()
+            && isPastTheStartOf(known, told);
+    return isOld
+        ? known.toBuilder().setTenure(told.getTenure())
+        : told.toBuilder().clearPairings().addAllPairings(known.getPairingsList());
   }
 
   /** Takes a peer's verdict on this disk, and returns whether it proves the disk old. */

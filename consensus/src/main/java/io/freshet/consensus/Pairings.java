@@ -81,7 +81,7 @@ final class Pairings {
     // A replica that is given up has no vote, and is replaced only with the partner's.
     all().removeIf(pairing -> !isOfPresentReplica(pairing));
     byGroup.replaceAll((group, pairing) ->
-        (pairing.getEndedAt() == 0 && !isStillNeeded(pairing))
+        (pairing.getEndedAt() == 0 && !(isStillNeeded(pairing) && mayShow(pairing, mayPair)))
             ? pairing.toBuilder().setEndedAt(count).build()
             : pairing);
     if (mayPair && env.level().isSince07() && peers.stream().anyMatch(this::isAbsent)) {
@@ -93,6 +93,11 @@ final class Pairings {
 
   private boolean isOfPresentReplica(Pairing pairing) {
     return log.group(pairing.getGroup()).state().getIncarnation() == pairing.getIncarnation();
+  }
+
+  /** A disk that may be an old copy must not give its partner a pairing that has since ended. */
+  private boolean mayShow(Pairing pairing, boolean lacksNothing) {
+    return lacksNothing || confirmed.contains(pairing.getId());
   }
 
   private boolean isStillNeeded(Pairing pairing) {

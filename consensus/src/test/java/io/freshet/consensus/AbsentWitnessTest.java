@@ -178,6 +178,32 @@ class AbsentWitnessTest {
     cluster.assertConverges();
   }
 
+  /** A disk that lacks a witness's entries may be an old copy, whose pairing has long ended. */
+  @Test
+  void pairingThatThePartnerLacksDoesNotEndTheWaitForALongerLog() {
+    NodeId ahead = cluster.leader();
+    NodeId partner = cluster.followers().getFirst();
+    NodeId behind = cluster.followers().getLast();
+    cluster.world.network().isolate(ahead);
+    cluster.world.network().block(behind, partner);
+    cluster.propose(ahead, GROUP, 10);
+    cluster.world.runFor(Pairings.ABSENCE.plusSeconds(2));
+    cluster.node(behind).crash();
+    cluster.world.network().heal();
+    cluster.world.network().block(partner, ahead);
+    cluster.start(ahead);
+    cluster.start(behind);
+    cluster.world.runFor(ofSeconds(3));
+    assertThat(cluster.consensus(behind).awaitedWitnesses()).containsExactly(ahead);
+
+    cluster.node(ahead).crash();
+    cluster.start(behind);
+    assertThat(electsALeader()).isFalse();
+    cluster.world.network().heal();
+    cluster.start(ahead);
+    cluster.assertConverges();
+  }
+
   @Test
   void pairingWaitsForTheUpgradeToFinish() {
     cluster.node(c).setRelease(Release.THIS);

@@ -88,6 +88,23 @@ class FailingWitnessTest {
     cluster.assertConverges();
   }
 
+  /** Only a knows that c's disk is old, and it first hears of the new start from b. */
+  @Test
+  void tenureThatAWitnessPassesOnDoesNotClearAnOldDisk() {
+    cluster.node(b).crash();
+    cluster.world.runFor(ofSeconds(2));
+    DiskImage copy = cluster.node(c).disk().copy();
+    cluster.write(3);
+    cluster.world.runFor(ofSeconds(2));
+    cluster.node(c).disk().restore(copy);
+    cluster.world.network().block(c, a);
+    reboot(a, b, c);
+    cluster.world.runFor(ofSeconds(2));
+    cluster.world.network().heal();
+    cluster.assertConverges();
+    assertThat(cluster.count(c, "copies")).isPositive();
+  }
+
   @Test
   void statusNamesTheDiskThatAloneHoldsTheNewestEntry() {
     NodeId leader = cluster.leader();
