@@ -51,11 +51,11 @@ The last event with the same key would name a tombstone's item, but that costs a
 ## Late events, in every order
 
 A tester later sent short histories to a real node in every order, with a delete and a creation at every place: 884 items, and five ways to hide. It found that `LateStatements` saw neither
-[a late event that could not be read](bugs/late-unreadable-takedown-loses-to-partial-event.md) nor [one that met a tombstone](bugs/tombstone-drops-takedown-behind-partial-event.md). Both are mended.
+[a late event that could not be read](bugs/late-unreadable-takedown-loses-to-partial-event.md) nor [one that met a tombstone](bugs/tombstone-drops-takedown-behind-partial-event.md). With lives, [a replay lifted a takedown](bugs/replayed-omission-lifts-earlier-lifes-takedown.md). All three are mended.
 
 ## Limits
 
-- An id's next item [may miss](bugs/partial-event-passes-late-expiry-of-deleted-item.md) a late time or link of the deleted item, if a newer event had left that field out.
+- An id's next item [may miss](bugs/partial-event-passes-late-expiry-of-deleted-item.md) a late time, link or takedown of the item before it, if a newer event had left that field out.
 - An event that leaves out the link to a parent which is not banned still drops that link, as it empties any other field. A later ban then misses the item.
 - If a delete is final before the unreadable insert of its transaction arrives through another partition, the item's other groups are gone.
 - A truncation of a table that the source does not list only asks, though it may be a listed table under a new name.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
+import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.runtime.level.Release;
 import io.freshet.sources.DeadLetter;
@@ -135,6 +136,21 @@ class UnstatedFieldsTest extends KafkaFixture {
     settle();
 
     assertThat(rig.shown("a", "catalog")).isEqualTo("{'title':'partial'}");
+  }
+
+  @Test
+  void replayedOmissionsLiftNoTakedownOfAnEarlierLife() {
+    start("group: verdict, paths: {life: life}");
+    send(0, "a", "{'id':'a','life':1,'version':1,'fields':{'state':'taken_down'}}");
+    send(0, "a", "{'id':'a','life':1,'version':2,'fields':{}}");
+    send(0, "a", "{'id':'a','life':2,'version':3,'fields':{}}");
+    settle();
+    Change owner = new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    rig.write(owner.in(new Life(Version.of(2))));
+    rig.sources.replay("events", ALL).join();
+
+    assertThat(rig.isServed("a")).isFalse();
+    assertThat(rig.letters("events")).isNotEmpty();
   }
 
   @Test
