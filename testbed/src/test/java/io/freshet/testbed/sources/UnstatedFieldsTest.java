@@ -145,7 +145,8 @@ class UnstatedFieldsTest extends KafkaFixture {
     send(0, "a", "{'id':'a','life':1,'version':2,'fields':{}}");
     send(0, "a", "{'id':'a','life':2,'version':3,'fields':{}}");
     settle();
-    Change owner = new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
+    Change owner =
+        new Change.Put(ItemId.of("a"), rig.group("catalog"), Version.of(1), Fields.EMPTY);
     rig.write(owner.in(new Life(Version.of(2))));
     rig.sources.replay("events", ALL).join();
 
