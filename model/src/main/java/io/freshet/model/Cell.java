@@ -38,8 +38,11 @@ public record Cell(
    */
   public static final long EARLIER_ITEMS = 994;
 
+  /** The stamp of the hold on a new item whose lookup has not answered yet. */
+  public static final long UNASKED = 990;
+
   /** The stamp of the hold that hides an item whose id is taken down in another spelling. */
-  public static final long OTHER_SPELLING = 990;
+  public static final long OTHER_SPELLING = 991;
 
   /** The stamp of the hold on a row that a truncation may have ended. An owner's hides its item. */
   public static final long TABLE_IN_DOUBT = 996;

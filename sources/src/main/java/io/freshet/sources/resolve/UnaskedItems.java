@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.control.ClusterMap;
+import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record UnaskedItems(Context context, List<GroupSpec> groups, Map<Integer, Lookup> lookups) {
   /** The stamp of such a hold. */
-  public static final long STAMP = 990;
+  public static final long STAMP = Cell.UNASKED;
 
   /**
    * None until the upgrade is finished, since a resolver of release 0.5.0 would end no such hold.
