@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * How far a source's comparisons have come, as the control group keeps it.
  *
  * @param scope names the settings and fields under which they were made
+ * @param covered names the topics, and the fields that can hide
  */
-record Progress(String scope, String topics, Ids ids, AllFields fields, Findings findings) {
+record Progress(String scope, String covered, Ids ids, AllFields fields, Findings findings) {
   /**
    * The gaps that were open, and the last request that had been made, before a pass began.
    *
@@ -113,11 +114,11 @@ record Progress(String scope, String topics, Ids ids, AllFields fields, Findings
         context.metadata(), "sources/comparison/" + source + "/" + group, Progress.class);
   }
 
-  static Progress fresh(String scope, String topics) {
+  static Progress fresh(String scope, String covered) {
     long now = System.currentTimeMillis();
     return new Progress(
         scope,
-        topics,
+        covered,
         new Ids(now, 0, null),
         new AllFields(null, 0, Errand.NONE, 0, now, false),
         new Findings(0, 0, 0, List.of(), Map.of()));
@@ -131,7 +132,7 @@ record Progress(String scope, String topics, Ids ids, AllFields fields, Findings
         ? this
         : new Progress(
             other,
-            topics,
+            covered,
             new Ids(ids.beganAt, ids.rows, null),
             new AllFields(
                 null,
@@ -144,14 +145,14 @@ record Progress(String scope, String topics, Ids ids, AllFields fields, Findings
   }
 
   Progress with(Ids other) {
-    return new Progress(scope, topics, other, fields, findings);
+    return new Progress(scope, covered, other, fields, findings);
   }
 
   Progress with(AllFields other) {
-    return new Progress(scope, topics, ids, other, findings);
+    return new Progress(scope, covered, ids, other, findings);
   }
 
   Progress with(Findings other) {
-    return new Progress(scope, topics, ids, fields, other);
+    return new Progress(scope, covered, ids, fields, other);
   }
 }

@@ -30,17 +30,21 @@ final class ProgressStore {
     scope = Hashing.farmHashFingerprint64().hashUnencodedChars(settings).toString();
   }
 
-  /** Takes over from any earlier settings. Topics that were never compared get a gap. */
+  /**
+   * Takes over from any earlier settings. Topics that were never compared get a gap, and so do
+   * those of which other fields now hide.
+   */
   void begin(List<String> topics) throws InterruptedException {
+    String covered = topics + " " + new TreeSet<>(subject.hidingFields());
     Progress earlier = stored.get();
-    if (earlier == null || !earlier.topics().equals(topics.toString())) {
+    if (earlier == null || !earlier.covered().equals(covered)) {
       Comparisons.doubt(
           subject.cluster(),
           subject.source(),
           subject.group().id(),
           "first",
           "its topics may lack rows or changes");
-      stored.update(_ -> Progress.fresh(scope, topics.toString()));
+      stored.update(_ -> Progress.fresh(scope, covered));
     } else {
       stored.update(now -> requireNonNull(now).under(scope));
     }

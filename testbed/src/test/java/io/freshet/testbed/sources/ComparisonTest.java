@@ -64,6 +64,7 @@ class ComparisonTest {
     final CapturedDatabase database;
     private final Closer closer = Closer.create();
     Rig rig;
+    String yaml = "";
 
     Shop(String kind) throws IOException {
       database = servers.database(kind);
@@ -127,22 +128,21 @@ class ComparisonTest {
     }
 
     Rig rig(String more) {
-      rig =
-          new Rig(
-              """
-              owner: videos
-              groups: {%s, %s}
-              sources:
-                videos: {%s, group: videos, reuses_ids: false, %5$s}
-                verdicts: {%s, group: verdicts, %5$s}
-              """
-                  .formatted(
-                      VIDEOS,
-                      VERDICTS,
-                      servers.source(name, database, videos),
-                      servers.source(name, database, verdicts),
-                      more),
-              folder);
+      yaml =
+          """
+          owner: videos
+          groups: {%s, %s}
+          sources:
+            videos: {%s, group: videos, reuses_ids: false, %5$s}
+            verdicts: {%s, group: verdicts, %5$s}
+          """
+              .formatted(
+                  VIDEOS,
+                  VERDICTS,
+                  servers.source(name, database, videos),
+                  servers.source(name, database, verdicts),
+                  more);
+      rig = new Rig(yaml, folder);
       return rig;
     }
 
@@ -213,6 +213,28 @@ class ComparisonTest {
       rig.expect("v4", "videos", "deleted");
       Rig.eventually(() -> assertThat(shop.served()).contains("v2"));
       assertThat(ComparedServers.audit(rig)).isEmpty();
+    }
+  }
+
+  @Test
+  void ownersNewFieldThatHidesNamesItsSourceBeforeAnyDifferenceCounts() throws Exception {
+    try (Shop shop = new Shop("postgres").busy()) {
+      shop.run("alter table VIDEOS add gone boolean; update VIDEOS set gone = (id = 'v0')");
+      Rig rig = shop.startCompared("");
+      CompletableFuture<Void> writes = rig.holdBack(Change.Correct.class::isInstance);
+      rig.node.apply(
+          shop.yaml.replace(
+              VIDEOS, "videos: {fields: {title: text, gone: boolean}, hide_when: {gone: true}}"));
+      rig.node.finishBuild();
+
+      try {
+        Rig.eventually(
+            () -> assertThat(rig.gaps()).anyMatch(gap -> gap.reason().contains("may lack rows")));
+      } finally {
+        writes.complete(null);
+      }
+      shop.awaitHealthy();
+      assertThat(shop.served()).contains("v3").doesNotContain("v0");
     }
   }
 
