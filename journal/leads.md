@@ -133,3 +133,26 @@ These come from reading, unless they say that they were seen.
 | Compaction | A compacted topic with `life` only in the owner's source is accepted, and later closes searches (seen once) |
 | MariaDB | A plain table that uses the year 2038 for "never" gets a dead letter when only that column changes. Replaying a versioned table's dead-lettered delete revives the row (each seen once) |
 | Credentials | A host that is not ASCII gets a broken name, and `fe80::1%eth0` an unexpected error (both seen) |
+
+## From the fixes of 0.7.0
+
+Their authors and their testers, all of them models, noted these. They come from reading, unless they say that they were seen. The design entries list further limits.
+
+| Area | Lead |
+|---|---|
+| The comparison | The ids of 10 million rows take 66 to 123 s on one node (seen), so 900 million would take hours, not five minutes. It has not run on several nodes, with Avro, Protobuf or vectors, or against a MySQL replica |
+| | `LateEvents` may miss a partition that is lent to another node at the moment of a repair. A login to a copy of MySQL without GTIDs, or to a standby of another PostgreSQL cluster, may pass for the real server. `sources check` passes a login to a copy of PostgreSQL (seen) |
+| | A block was once falsely reported as staying hidden, for 36 s after a crash of Connect (seen). `status` shows only one of a group's several sources. `restore` asks for a reload while the comparison is about to end that gap |
+| | `DebeziumTrial` says `unchecked: true`, so its faults never meet a comparison |
+| Debezium | Not every listed setting has a real test: TLS, SASL, registries, exactly-once, and some modes of snapshots and times are listed from their definitions. A task that shows as running while it retries its database marks nothing |
+| | Without `provide.transaction.metadata`, a stall of over a second inside a transaction can show a new item before its takedown. An item that arrives after a takedown in another case shows for up to 200 ms |
+| | Inserts that another table can hide, and most events of tables whose key is not just the id, are no longer spread over several readers. Nobody has timed their backlogs |
+| | No older inference was deleted, since sources without `database` still need them. `ConnectOutages` and `TaskWatch` both poll Connect |
+| | A live write over HTTP to a group of PostgreSQL's own connector was not looked at. Where a group has a lookup and ids that ignore case, releasing the hold for a spelling also ends the wait for the lookup |
+| Unreadable events | An event that leaves out the link to a parent who is not banned drops that link, so a later ban misses the item. A truncation of an unlisted table only asks. A delete can become final before its unreadable insert comes through another partition |
+| | `OutdatedLetters.completed` may let a truncated row stay if a replay races with the id's next item |
+| Full disks | With Kafka, an earlier edit can show a held item again until its takedown is staged: after a restart, in a lent partition, or past 100,000 waiting takedowns. Topics of children get no read-ahead |
+| The write rules | A delete still cuts values in its own step, and `Lives`, `QuotedLives`, `Inheritance` and `EarlyRows` remain. With named lives, an inherited link of a child binds again once the new item's only linking child is removed |
+| Pairing | `RandomRebootsTest` cuts no link for a minute, so its pairings are never one-sided. After a one-sided one, a node may stay bound to a partner that was moved away, and need `vouch`. Pairing has not run beside a split |
+| Recovery | It has not run beside Debezium, a compacted topic or a restore. Without a surviving member, the record of how ids are spelled is lost. With five copies its message says "of three members" |
+| Tests | `SameRankingTest` got `unavailable` for one shard in its set-up, at a load average of 200 on 32 cores (seen once). The reply's reason was not kept |

@@ -8,6 +8,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 2 | [404-before-upgrade-drops-late-link](404-before-upgrade-drops-late-link.md) | If release 0.6.0 kept an item's link beside a lookup's 404, a late link below that 404 still loses after the upgrade, so its parent's ban or expiry misses the item. | Its file names it |
+| 2 | [login-to-copy-of-mariadb-replaces-rows](login-to-copy-of-mariadb-replaces-rows.md) | If `database` names another MariaDB server that has the same tables and has logged more transactions, the comparison replaces the real rows with that server's, and the source counts as healthy. | [Case](../../testbed/open-bugs/connectors/login-to-copy-of-mariadb-replaces-rows/show.py) |
+| 2 | [partial-event-passes-late-expiry-of-deleted-item](partial-event-passes-late-expiry-of-deleted-item.md) | An id's next item may miss a late time, link or takedown of the item before it, if a newer Kafka event had left that field out. | [Case](../../testbed/open-bugs/connectors/partial-event-passes-late-expiry-of-deleted-item/show.py) |
+| 2 | [unreadable-link-change-leaves-item-served](unreadable-link-change-leaves-item-served.md) | If an event that moves an item to a banned parent is a dead letter, the item stays in searches until the letter is replayed. | [Case](../../testbed/open-bugs/connectors/unreadable-link-change-leaves-item-served/show.py) |
 
 ## Limits
 
@@ -36,6 +39,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [ban-starved-by-later-parent-writes](ban-starved-by-later-parent-writes.md) | A ban did not reach a large creator's items for as long as the creator's row went on changing. |
 | 1 | [batch-of-adds-kills-all-nodes](batch-of-adds-kills-all-nodes.md) | One request of small `add` lines beside a 150 KB value ran every replica out of heap, again at each restart. |
 | 1 | [batch-upsert-closes-searches](batch-upsert-closes-searches.md) | One statement of MySQL or MariaDB that made the same change to a row twice closed all searches. |
+| 1 | [cascaded-id-leaves-takedown-behind](cascaded-id-leaves-takedown-behind.md) | On MariaDB, an item whose id was updated lost its takedown if that followed by `ON UPDATE CASCADE`, though the table was accepted as right. |
 | 1 | [changed-id-leaves-old-item-served](changed-id-leaves-old-item-served.md) | With the id outside the key and no old rows, an update of the id left the old item served for good. |
 | 1 | [changes-end-first-read-early](changes-end-first-read-early.md) | If an incremental snapshot filled a topic of takedowns, streamed changes ended its first read early. Taken-down items were then served in unmarked replies. |
 | 1 | [changes-kept-from-debezium-stay-unnoticed](changes-kept-from-debezium-stay-unnoticed.md) | A takedown or a delete that never reached Debezium's topic stayed served, in unmarked replies. |
@@ -290,6 +294,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [compaction-during-first-read-loses-delete](compaction-during-first-read-loses-delete.md) | A Debezium delete that was compacted away during the first read of a topic was missed. |
 | 2 | [compaction-hides-reinsert-or-new-id](compaction-hides-reinsert-or-new-id.md) | If compaction took unread events of Debezium's, a takedown in a row that was inserted again was dropped, and an item whose id had changed stayed served under the old one. |
 | 2 | [compaction-keeps-stale-large-value](compaction-keeps-stale-large-value.md) | If Debezium writes with Kafka transactions and compaction takes just one unread update, the placeholder in the row's next update keeps an outdated large value. |
+| 2 | [comparison-doubles-children-keyed-by-time](comparison-doubles-children-keyed-by-time.md) | Without schemas, the comparison moved a child whose key has a timestamp to another key, so its later updates doubled it and its delete missed it. No release had this. |
 | 2 | [complete-children-drop-block-of-same-version](complete-children-drop-block-of-same-version.md) | A complete line dropped a block of its own version, in one order only. |
 | 2 | [complete-import-loses-tie-and-ends-gap](complete-import-loses-tie-and-ends-gap.md) | A complete import's takedown lost a tie with the stream, and the gap ended all the same. |
 | 2 | [complete-import-misses-recreated-item](complete-import-misses-recreated-item.md) | A complete import ended the gap, though the item whose creation was lost stayed deleted. |
@@ -321,6 +326,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [cut-link-holds-parent-copies](cut-link-holds-parent-copies.md) | With the link cut between a shard's leader and its only search node, the copies of parents that added values waited until it healed, and new items of wide parents stayed hidden. |
 | 2 | [cut-link-to-only-assembler](cut-link-to-only-assembler.md) | With one assembler node, a cut link between it and a shard's leader, or its only search replica, kept acknowledged changes from becoming searchable. |
 | 2 | [cut-off-node-acts-on-revoked-key](cut-off-node-acts-on-revoked-key.md) | A gateway that is cut off from the control group, and from every staging node that has heard of a revocation, goes on taking the revoked key. |
+| 2 | [cut-off-standby-undoes-change](cut-off-standby-undoes-change.md) | A comparison through a standby of PostgreSQL's that had lost its primary wrote a row's old value over its new one. No release had this. |
 | 2 | [damaged-record-stops-erasure](damaged-record-stops-erasure.md) | One damaged record stopped erasure on every node. |
 | 2 | [dead-letters-counted-as-none](dead-letters-counted-as-none.md) | While one shard had no leader, a source's dead letters were counted as 0, and the console said "None. Every event could be used." |
 | 2 | [debezium-edit-lifts-http-takedown](debezium-edit-lifts-http-takedown.md) | An unrelated edit through Debezium lifted a takedown that had come over HTTP. |
@@ -456,6 +462,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [late-link-of-deleted-item-misses-ban](late-link-of-deleted-item-misses-ban.md) | If an item's delete overtook its move from a harmless parent to a banned one, the id's next item was served. |
 | 2 | [late-move-gives-next-item-old-parent](late-move-gives-next-item-old-parent.md) | After a late move away from a banned parent, the id's next item was served with the old item's child and parent. No release had this. |
 | 2 | [late-older-export-revives-swept-item](late-older-export-revives-swept-item.md) | A retried older export brought back what a newer complete import had withdrawn. |
+| 2 | [late-unreadable-takedown-loses-to-partial-event](late-unreadable-takedown-loses-to-partial-event.md) | A takedown that could not be read hid nothing if a newer event, which left its field out, had overtaken it. |
 | 2 | [late-with-a-node-down](late-with-a-node-down.md) | When a shard's search replicas suddenly become several times too slow, as on busy cores after a node's loss, changes that are acknowledged in the first seconds can take over 5 s. |
 | 2 | [later-lifes-empty-link-keeps-old-parent](later-lifes-empty-link-keeps-old-parent.md) | If two lives' rows of a group came before the owner's, and the later one had no link, the item kept the earlier one's parent. |
 | 2 | [later-transaction-overtakes-in-batch](later-transaction-overtakes-in-batch.md) | When two transactions on one item reached the connector together, the later one's release or text could land first, so text that was only ever committed under a takedown was served for a moment. |
@@ -467,6 +474,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
+| 2 | [login-to-copy-of-postgres-replaces-rows](login-to-copy-of-postgres-replaces-rows.md) | If `database` named a copy of the PostgreSQL database on another server, the comparison replaced the real rows with the copy's, and the source counted as healthy. No release had this. |
 | 2 | [lone-atomic-line-is-not-remembered](lone-atomic-line-is-not-remembered.md) | The refusal of an item's only line in an atomic write was not remembered, so a late copy could apply. |
 | 2 | [lone-deposed-broker-proves-freshness](lone-deposed-broker-proves-freshness.md) | A deposed broker that believed itself the only live one proved its source current, so a takedown was served unmarked. |
 | 2 | [lone-tombstone-spares-snapshots-item](lone-tombstone-spares-snapshots-item.md) | If a snapshot had brought an id's new item, and compaction then took that item's delete, the item stayed served for good. |
@@ -542,7 +550,9 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [oversized-group-after-upgrade](oversized-group-after-upgrade.md) | A group that 0.3.0 had grown past its limit failed every read of its item at 32 MiB, and stalled a split in silence at 8 MiB. |
 | 2 | [owed-child-lifts-parents-ban](owed-child-lifts-parents-ban.md) | A child that had to be read again lost its link, so a banned parent's item was served. Release 0.5.0 has this bug. |
 | 2 | [owed-parents-never-looked-up](owed-parents-never-looked-up.md) | Past 10,000 unpaid parents, a newly announced parent was never looked up, and its items stayed hidden. |
+| 2 | [owners-new-hiding-field-is-unmarked](owners-new-hiding-field-is-unmarked.md) | After a Debezium owner with `database` got a new field with `hide_when`, its soft-deleted rows stayed served, and no reply named the source until the comparison had confirmed a difference. |
 | 2 | [padded-id-misses-takedown](padded-id-misses-takedown.md) | Through Debezium a `char(n)` id kept its padding, so a takedown under the unpadded id named another item. |
+| 2 | [paired-witness-forgets-moved-folder](paired-witness-forgets-moved-folder.md) | A paired node with a full disk let a copy of its partner's folder start, and later formed a majority with the original folder, which lost acknowledged writes. |
 | 2 | [pardon-overtakes-takedowns](pardon-overtakes-takedowns.md) | A large transaction that took a banned creator's videos down, and then lifted his ban, served hundreds of them for a moment. |
 | 2 | [parent-deleted-while-rule-is-away-loses-ban](parent-deleted-while-rule-is-away-loses-ban.md) | After `config rollback` of a linked group's `hide_when`, a banned parent's items were served for good if its row had been deleted while the rule was away. |
 | 2 | [parent-token-returns-early](parent-token-returns-early.md) | `wait_for` with a parent's token succeeded while many of its items lacked the write. |
@@ -567,6 +577,8 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reads-go-back-behind-blocking-snapshot](reads-go-back-behind-blocking-snapshot.md) | Around Debezium's blocking snapshot, or PostgreSQL's repeated initial one, a row could show older values until the stream caught up, if it changed as the snapshot began, Kafka Connect stalled for over 20 seconds, or over 16 MB of changes waited. |
 | 2 | [reads-go-back-by-outside-clocks](reads-go-back-by-outside-clocks.md) | Behind a snapshot a row could show an older change, if the database's clock was ahead of Kafka Connect's, or its partition began with a later snapshot. |
 | 2 | [reboot-beside-hung-disk-stops-writes](reboot-beside-hung-disk-stops-writes.md) | A node that rebooted while a peer's disk hung waited for that disk, so the cluster took no writes. |
+| 2 | [reboot-ends-wait-for-longer-log](reboot-ends-wait-for-longer-log.md) | A node that waited for a witness's longer log could end that wait by a second reboot, through a pairing that its partner had not held. |
+| 2 | [recalled-tenure-clears-old-disk](recalled-tenure-clears-old-disk.md) | A rebooted witness dropped its proof that a peer's disk was an old copy, if it first heard of that disk's start from a node that knew less. |
 | 2 | [recreation-in-same-life-forgets-floors](recreation-in-same-life-forgets-floors.md) | An item that was created again in its old life forgot its floors, so an older write lifted its embargo. |
 | 2 | [refused-atomic-write-applies-later](refused-atomic-write-applies-later.md) | The Java client's first copy of a refused atomic write waited in a paused gateway, and its `add` counted twice. |
 | 2 | [refused-atomic-writes-exhaust-heap](refused-atomic-writes-exhaust-heap.md) | Refused atomic writes stayed on the heap without bound, and killed a shard's replicas together. No release had this. |
@@ -596,6 +608,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [replay-revives-swept-row](replay-revives-swept-row.md) | A dead letter's replay served a row again whose delete compaction had taken, or, in a group that can hide, one that was truncated while the letter named no item. |
 | 2 | [replay-revives-truncated-row](replay-revives-truncated-row.md) | Replaying the dead letter of an insert, after its table was truncated, served the row for good. |
 | 2 | [replay-serves-item-without-approval](replay-serves-item-without-approval.md) | When PostgreSQL's log was read again after a reconnect, a deleted row of a `required` group landed on the next item with its id, which was briefly served though it never had such a row. |
+| 2 | [replayed-omission-lifts-earlier-lifes-takedown](replayed-omission-lifts-earlier-lifes-takedown.md) | A replay of events that left out a field lifted the takedown of an earlier life, though each had been refused for just that. |
 | 2 | [replica-identity-index-loses-deletes](replica-identity-index-loses-deletes.md) | With `REPLICA IDENTITY USING INDEX`, each delete went to the id 0, and the deleted row stayed served. |
 | 2 | [rerank-stalls-the-node](rerank-stalls-the-node.md) | Sixteen requests with a long `rerank` stopped a node's writes and gets for 20 s. |
 | 2 | [reread-after-as-new-serves-deleted-item](reread-after-as-new-serves-deleted-item.md) | After `--as-new`, reading the topic again put the deleted item's values on the new item. |
@@ -717,6 +730,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [time-without-zone-ends-embargo-early](time-without-zone-ends-embargo-early.md) | A time of `serve` without a zone was read as UTC, so an embargo west of Greenwich ended hours early. |
 | 2 | [tls-command-outlasts-pause](tls-command-outlasts-pause.md) | Over TLS, a woken node applied a command that came on a new connection. |
 | 2 | [tombstone-drops-conflicting-pardon](tombstone-drops-conflicting-pardon.md) | While its item was deleted, a pardon at the stored version was dropped with no letter, and the old takedown bound the id's next item. |
+| 2 | [tombstone-drops-takedown-behind-partial-event](tombstone-drops-takedown-behind-partial-event.md) | A takedown did not bind the id's next item if it arrived after its item's delete, and after a newer event that left its field out. |
 | 2 | [tombstone-drops-update-after-letter](tombstone-drops-update-after-letter.md) | On a deleted item, Debezium's update of a verdict was dropped with no letter if it had a placeholder and followed a dead letter, so a replay left the older verdict on the id's next item. |
 | 2 | [tombstone-outbids-epoch](tombstone-outbids-epoch.md) | A row of a deleted item made the connector bid against another source's version, which cost a snapshot or ended the source for good. |
 | 2 | [tombstone-with-numeric-key-misses-item](tombstone-with-numeric-key-misses-item.md) | A lone Debezium tombstone with a `numeric` key deleted the key's base64, and the item stayed served. |
@@ -724,6 +738,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [too-many-columns-drops-index](too-many-columns-drops-index.md) | A configuration within the limits made every search replica delete its index, and fail to build another. |
 | 2 | [torn-last-frame](torn-last-frame.md) | Damage to the last frames of an only copy's log, together with a reboot, passed for a torn write, so the acknowledged writes in them were lost. |
 | 2 | [tried-old-copy-condemns-true-disk](tried-old-copy-condemns-true-disk.md) | An old copy that only waited for its witnesses made them condemn the true disk, whose log was then deleted. |
+| 2 | [truncated-row-waits-for-next-item](truncated-row-waits-for-next-item.md) | If a table was truncated while one of its rows waited for an item with a reused id, that item was served with the row for good, and no reply said so. |
 | 2 | [truncated-rows-are-served](truncated-rows-are-served.md) | Rows that a transaction inserted and then truncated away were served until the sweep. |
 | 2 | [truncated-rows-served-until-answer](truncated-rows-served-until-answer.md) | Values that a truncation may have removed were served until an operator answered its question. |
 | 2 | [truncation-overtakes-insert](truncation-overtakes-insert.md) | A row that was inserted just before a truncation stayed served, if its event reached its partition after the sweep. |
@@ -735,6 +750,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [two-revocations-remove-last-admin](two-revocations-remove-last-admin.md) | Two revocations at once removed the last admin key. |
 | 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [two-tables-with-equal-ids-overwrite](two-tables-with-equal-ids-overwrite.md) | Two Debezium tables with equal ids replaced and deleted each other's items. |
+| 2 | [unasked-item-stays-hidden](unasked-item-stays-hidden.md) | A new item that was withheld until its lookup answered stayed hidden for good, because its hold had the stamp of the hold for other spellings. |
 | 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
 | 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
 | 2 | [unfenced-export-ends-gap](unfenced-export-ends-gap.md) | A copied old export ended a gap, and with `--yes` withdrew later live writes. |
@@ -825,6 +841,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [debezium-ordinary-postgres-values-refused](debezium-ordinary-postgres-values-refused.md) | Through Debezium, infinities, NaN and a NULL in an array were dead letters. |
 | 3 | [debt-falls-between-sweep-and-notices](debt-falls-between-sweep-and-notices.md) | A debt made just as hanging retries took a resolver's last place waited until one of them ended. |
 | 3 | [delete-at-stored-version-hides-item](delete-at-stored-version-hides-item.md) | Outside the owner group, a topic's delete that named the stored version became a dead letter. |
+| 3 | [delete-of-harmless-verdict-hides-new-item](delete-of-harmless-verdict-hides-new-item.md) | An item with a reused id could vanish for two seconds after it had been served, if its harmless row in a table of takedowns was deleted just as the item arrived. |
 | 3 | [delete-under-floor-is-false-letter](delete-under-floor-is-false-letter.md) | Under a reused id, a row's delete at revision 1 became a letter that asked for `REPLICA IDENTITY FULL`, which the table had, and left its group pending. |
 | 3 | [deleted-item-counts-as-lost-takedown](deleted-item-counts-as-lost-takedown.md) | After an id was deleted, inserted and soon deleted again, the next sweep paused a PostgreSQL source over a takedown that had never existed. |
 | 3 | [deletes-do-not-end-throttled-edits](deletes-do-not-end-throttled-edits.md) | Once edits were throttled for a search node's heap, deleting even nine tenths of the items did not end it. Only a restart did. |
