@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A `database` login to another MariaDB server, which has logged more transactions, is taken for the table. CONTROL=1 names the right server."""
-# Needs: debezium mariadb
+# Needs: confluent_kafka debezium mariadb
 import sys
 sys.path.insert(0, sys.path[0] + "/..")
 from lib import *
