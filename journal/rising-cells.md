@@ -118,3 +118,17 @@ Most of what is left is decoding and copying the row. Bulk rows and changes on a
 - In a group that staging numbers, a time that is first written after the delete is still not kept.
 - A ban that comes after an inherited link was read as harmless does not bind.
 - Where 0.6.0 kept a link beside a 404, the version of that link is not known. A late value below the 404 then loses, as it did under 0.6.0.
+
+## The fixes on three nodes
+
+Release 0.6.0 and `a90dd02b`, which has all the first fixes of 0.7.0, took turns three times on a quiet machine of 32 cores. Each turn ran two clusters of three nodes with two cores side by side, with 500,000 items, 150 s of warming up and 30 s timed.
+So this does not isolate the new rules. Every run that began passed its checks.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| Bulk rows a second, beside 4,444 changes | 114,000; 119,000; 100,000 | 133,000; (162,000); 143,000 |
+| Freshness p99 meanwhile, ms | 157; 149; 151 | 163; (164); 152 |
+| Changes a second, flat out | 125,000; 131,000; 117,000 | 128,000; no run; 135,000 |
+| First load, items a second | 11,100 to 12,900 | 15,000 to 15,900 |
+
+In the second turn of the new build, one `bench` stopped before its load: `taskset` failed on a process id that had just ended. The other cluster then had the machine to itself, so its figures are in brackets, and only two turns compare.

@@ -9,6 +9,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 |---|---|---|---|
 | 2 | [404-before-upgrade-drops-late-link](404-before-upgrade-drops-late-link.md) | If release 0.6.0 kept an item's link beside a lookup's 404, a late link below that 404 still loses after the upgrade, so its parent's ban or expiry misses the item. | Its file names it |
 | 2 | [login-to-copy-of-mariadb-replaces-rows](login-to-copy-of-mariadb-replaces-rows.md) | If `database` names another MariaDB server that has the same tables and has logged more transactions, the comparison replaces the real rows with that server's, and the source counts as healthy. | [Case](../../testbed/open-bugs/connectors/login-to-copy-of-mariadb-replaces-rows/show.py) |
+| 2 | [node-on-full-disk-cannot-start](node-on-full-disk-cannot-start.md) | If all three nodes reboot while one disk has no free byte, that node can fail to start, and the two sound nodes then serve nothing until it does or an operator vouches. | Its file names it |
 | 2 | [partial-event-passes-late-expiry-of-deleted-item](partial-event-passes-late-expiry-of-deleted-item.md) | An id's next item may miss a late time, link or takedown of the item before it, if a newer Kafka event had left that field out. | [Case](../../testbed/open-bugs/connectors/partial-event-passes-late-expiry-of-deleted-item/show.py) |
 | 2 | [unreadable-link-change-leaves-item-served](unreadable-link-change-leaves-item-served.md) | If an event that moves an item to a banned parent is a dead letter, the item stays in searches until the letter is replayed. | [Case](../../testbed/open-bugs/connectors/unreadable-link-change-leaves-item-served/show.py) |
 
