@@ -10,6 +10,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.StepTimer;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.staging.StagingMethods;
@@ -63,9 +64,17 @@ final class ShardAssembler {
   private final Deque<Long> unreleased = new ArrayDeque<>();
   private final BuildPace pace = new BuildPace();
   private final GenerationPace generations;
+  private final StepTimer assembleTimes;
+  private final StepTimer indexTimes;
+  private final StepTimer releaseTimes;
   private NodeId leader;
   private long noticed;
   private long noticedAtNanos;
+
+  /** When the first change that is in no generation yet was noticed. */
+  private long unassembledSinceNanos;
+
+  private long publishedAtNanos;
 
   /** Where the next shared generation starts. */
   private long front;
@@ -76,6 +85,7 @@ final class ShardAssembler {
   /** The last front that enough replicas have applied, and when the wait for the rest ends. */
   private long applied = -1;
 
+  private long appliedAtNanos;
   private long settledAtNanos;
   private long cut;
   private long waitingSinceNanos;
@@ -109,6 +119,11 @@ final class ShardAssembler {
     this.front = first.getSequence();
     this.toldAtNanos = env.loop().nanoTime();
     this.generations = new GenerationPace(env.loop().nanoTime());
+    this.unassembledSinceNanos = toldAtNanos;
+    this.publishedAtNanos = toldAtNanos;
+    this.assembleTimes = StepTimer.ofChanges(env, "assemble");
+    this.indexTimes = StepTimer.ofChanges(env, "index");
+    this.releaseTimes = StepTimer.ofChanges(env, "release");
     followPlacement();
   }
 
@@ -116,6 +131,9 @@ final class ShardAssembler {
     noticedAtNanos = env.loop().nanoTime();
     if (noticed <= cut) {
       waitingSinceNanos = noticedAtNanos;
+    }
+    if (noticed <= front) {
+      unassembledSinceNanos = noticedAtNanos;
     }
     if (notices.getSequence() >= noticed) {
       boolean repeated = notices.getSequence() == noticed || !from.equals(leader);
@@ -269,6 +287,8 @@ final class ShardAssembler {
     long now = env.loop().nanoTime();
     if (applied != front) {
       applied = front;
+      appliedAtNanos = now;
+      indexTimes.endedSince(publishedAtNanos);
       settledAtNanos = now + WAIT_FOR_THE_REST.toNanos();
     }
     boolean awaits =
@@ -324,6 +344,9 @@ final class ShardAssembler {
         followers.forEach(link -> link.publish(generation));
       }
     }
+    assembleTimes.endedSince(unassembledSinceNanos);
+    publishedAtNanos = env.loop().nanoTime();
+    unassembledSinceNanos = publishedAtNanos;
     frontBefore = front;
     front = reply.getThrough();
     if (front == reply.getAsOf() && front > cut && !releasesFail) {
@@ -365,6 +388,7 @@ final class ShardAssembler {
     }
     releasing = true;
     releasingSinceNanos = env.loop().nanoTime();
+    long heldSinceNanos = highest == applied ? appliedAtNanos : releasingSinceNanos;
     Futures.guard(
         env.loop(),
         releases
@@ -374,6 +398,7 @@ final class ShardAssembler {
               releasesFail = failure != null;
               // After a failure, the next tick or reply tries again.
               if (failure == null) {
+                releaseTimes.endedSince(heldSinceNanos);
                 cut = Math.max(cut, released);
                 waitingSinceNanos = env.loop().nanoTime();
                 unreleased.removeIf(sequence -> sequence <= cut);

@@ -10,6 +10,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.StepTimer;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
@@ -52,6 +53,7 @@ final class HubRoutes {
   private final Loop loop;
   private final ClusterView cluster;
   private final WriteMerger direct;
+  private final StepTimer writeTimes;
 
   private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
   private final Set<Call> underWay = new LinkedHashSet<>();
@@ -62,12 +64,18 @@ final class HubRoutes {
     this.loop = env.loop();
     this.cluster = cluster;
     this.direct = direct;
+    this.writeTimes = StepTimer.ofChanges(env, "write");
 
     loop.repeat(SUSPICION.dividedBy(2), () -> List.copyOf(underWay).forEach(Call::watch));
   }
 
   /** As {@link WriteSender#send}. The requests of one task of the loop go together. */
   CompletableFuture<WriteReply> send(WriteRequest request, boolean repeatable) {
+    CompletableFuture<WriteReply> reply = route(request, repeatable);
+    return request.getBatch().getBulk() ? reply : writeTimes.time(reply);
+  }
+
+  private CompletableFuture<WriteReply> route(WriteRequest request, boolean repeatable) {
     if (!repeatable
         || !WriteMerger.isSmallAndUnawaited(request)
         || requireNonNull(cluster.map()).shards().size() < LEAST_REQUESTS) {

@@ -18,6 +18,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.StepTimer;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.staging.StagingMethods;
 import io.freshet.staging.links.LinkWork;
@@ -75,6 +76,8 @@ public final class ShardLeader {
   private final LinkWork links;
   private final Crowding crowding;
   private final CutProofs cutProofs;
+  private final StepTimer queueTimes;
+  private final StepTimer commitTimes;
   final long headWhenElected;
   private final long electedAtNanos;
   private long released;
@@ -128,6 +131,8 @@ public final class ShardLeader {
             () -> replica.readBarrier().thenApply(_ -> shard.sequence()),
             this::servedThrough,
             cutCurrentAsOf);
+    this.queueTimes = StepTimer.ofChanges(env, "queue");
+    this.commitTimes = StepTimer.ofChanges(env, "commit");
     this.headWhenElected = shard.sequence();
     notifyAssembler(true);
   }
@@ -379,6 +384,9 @@ public final class ShardLeader {
     long proposedAt = env.loop().nanoTime();
     commitTick.proposed(proposedAt);
     long before = shard.sequence();
+    writes.stream()
+        .filter(write -> !write.batch().getBulk())
+        .forEach(write -> queueTimes.endedSince(write.arrivedNanos()));
     Futures.guard(
         env.loop(),
         replica
@@ -390,6 +398,7 @@ public final class ShardLeader {
               if (failure != null) {
                 refuse(writes, Futures.cause(failure));
               } else {
+                commitTimes.endedSince(proposedAt);
                 acknowledge(writes, decisions, shard.sequence() - before, proposedAt);
                 cutProofs.committed(shard.sequence(), proposedAt);
                 // In a task of its own, so that the writes already queued on the loop join the next

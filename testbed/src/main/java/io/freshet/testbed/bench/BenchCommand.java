@@ -259,6 +259,7 @@ public final class BenchCommand implements Subcommand {
     ObjectNode about = JsonMapper.shared().valueToTree(driver.plan());
     about.put("lookups", driver.sendsEvents()).put("vectors", !load.noVectors);
     driver.setPatience(Duration.ofSeconds(patience));
+    driver.timeDirectly(load.directEvery);
     if (remote.resume == null) {
       progress("loading %,d items with seed %d".formatted(load.items, load.seed));
       rate = driver.load(this::progress);

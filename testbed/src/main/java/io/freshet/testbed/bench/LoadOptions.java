@@ -88,6 +88,13 @@ final class LoadOptions {
   double probes = Phase.DEFAULT_PROBES;
 
   @Option(
+      names = "--direct-every",
+      paramLabel = "N",
+      description =
+          "Also times one probe in N by searching for its value from when it was sent (default: none).")
+  int directEvery;
+
+  @Option(
       names = "--connections",
       description = "Batches of live changes in flight (default: ${DEFAULT-VALUE}).")
   int connections = CONNECTIONS;

@@ -5,6 +5,7 @@ import io.freshet.testbed.load.Findings.Check;
 import io.freshet.testbed.load.Findings.Tally;
 import io.freshet.testbed.load.Measurement;
 import io.freshet.testbed.load.Recall;
+import io.freshet.testbed.load.Steps;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,11 @@ record Report(
     if (worst != null) {
       print("FRESHNESS, WORST SOURCE", worst, out);
     }
+    Measurement.Times direct = phase.directFreshness();
+    if (direct != null) {
+      print("DIRECT, WORST SOURCE", direct, out);
+    }
+    printSteps(Steps.of(phase.figures()), out);
     out.println();
     phase
         .counters()
@@ -80,10 +86,22 @@ record Report(
           }
         });
     phase.examples().forEach((name, text) -> out.printf("%s: %s%n", words(name), text));
-    phase.figures().forEach((name, value) -> print(words(name), value, out));
+    phase.figures().entrySet().stream()
+        .filter(figure -> !figure.getKey().startsWith(Steps.FIGURE))
+        .forEach(figure -> print(words(figure.getKey()), figure.getValue(), out));
     print("node CPU a change, in µs", phase.cpuMicrosPerChange(), out);
     phase.costs().forEach((name, cost) -> print(words(name), cost, out));
     out.flush();
+  }
+
+  private static void printSteps(Map<String, Steps.Step> steps, PrintWriter out) {
+    if (!steps.isEmpty()) {
+      out.printf("%n%-28s %9s %9s %9s%n", "inside the nodes", "a second", "mean, ms", "p99 under");
+    }
+    steps.forEach((name, step) ->
+        out.printf(
+            "%-28s %,9.0f %9.1f %9.0f%n",
+            name, step.perSecond(), step.meanMillis(), step.p99AtMost()));
   }
 
   void printChecks(PrintWriter out) {

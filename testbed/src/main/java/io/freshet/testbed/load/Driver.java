@@ -39,6 +39,7 @@ public final class Driver {
   private final AtomicLong queries = new AtomicLong();
   private Duration patience = Duration.ofSeconds(60);
   private long resumedAt;
+  private int directEvery;
 
   /**
    * @param usage what each node has used so far
@@ -96,6 +97,11 @@ public final class Driver {
     patience = limit;
   }
 
+  /** From now on, one probe in so many is also {@linkplain DirectProbes timed directly}. */
+  public void timeDirectly(int every) {
+    directEvery = every;
+  }
+
   /**
    * Writes every group of this part's items, and returns how many items a second that was. The time
    * runs until every copy has them.
@@ -148,7 +154,7 @@ public final class Driver {
   public Measurement run(Phase phase, Consumer<Window> beside) {
     Window window = new Window(phase);
     window.measurement().figure(Measurement.OFFERED, phase.changes());
-    Probes.Watch watch = probes.new Watch(phase, window);
+    Probes.Watch watch = probes.new Watch(phase, window, directEvery);
     LiveWriter writer = new LiveWriter(plan, phase, window, sender, moderation, progress);
     Viewers viewers = new Viewers(plan, phase, window, target, reads, findings);
     try (Tasks tasks = new Tasks()) {

@@ -177,13 +177,23 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
   }
 
   @Override
+  public boolean findsByValue(Write probe) {
+    return switch (probe.group()) {
+      case MODERATION -> !catalogue.hides(probe.item(), probe.version());
+      case THUMBNAIL -> false;
+      case EMBEDDING -> vectors;
+      default -> true;
+    };
+  }
+
+  @Override
   public boolean confirms(int node, Write probe) {
     String id = Items.id(probe.item());
     Group group = probe.group();
     if (group == Group.MODERATION && catalogue.hides(probe.item(), probe.version())) {
       return probe.kind() != Write.Kind.ANNOUNCE || isLookedUp(node, probe);
     }
-    if (group == Group.THUMBNAIL || (group == Group.EMBEDDING && !vectors)) {
+    if (!findsByValue(probe)) {
       return true;
     }
     ObjectNode body = JsonMapper.shared().createObjectNode();
@@ -225,8 +235,11 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
         boolean firstOnMachine = hosts.add(http.host(node));
         tasks.start(() -> {
           Http.Reply reply = http.get(node, "/v1/node");
+          String metrics = reply.isOk() ? new String(http.get(node, "/metrics").body(), UTF_8) : "";
           usage[node] =
-              reply.isOk() ? Usage.read(reply.json(), firstOnMachine) : new Usage(Map.of());
+              reply.isOk()
+                  ? Usage.read(reply.json(), metrics, firstOnMachine)
+                  : new Usage(Map.of());
         });
       }
     }

@@ -105,6 +105,7 @@ final class LiveWriter {
     }
     long sent = System.nanoTime();
     long due = isFlatOut() || changes == 0 ? sent : dueTime(from);
+    probes.sent(riders);
     sender.send(writes, Lane.LIVE, window);
     window.timeSince(Measurement.ACKNOWLEDGEMENT, due);
     window.countSince(Measurement.CHANGES, changes, sent);

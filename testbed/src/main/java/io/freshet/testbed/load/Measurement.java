@@ -61,6 +61,9 @@ public final class Measurement {
   /** The start of the name of each source's time. */
   public static final String FRESHNESS = "freshness.";
 
+  /** The same for the probes that are also {@linkplain DirectProbes searched for directly}. */
+  public static final String DIRECT_FRESHNESS = "direct.";
+
   /** A summary of times, in milliseconds. */
   public record Times(long count, double p50, double p99, double max) {}
 
@@ -99,7 +102,8 @@ public final class Measurement {
   /** Records a time that began in the given second of the phase. */
   public void time(String name, int second, long nanos) {
     histogram(name).recordValue(Math.max(0, nanos / 1000));
-    worst(name.startsWith(FRESHNESS) ? "freshness" : name, second, nanos / 1e6);
+    boolean isOfSource = name.startsWith(FRESHNESS) || name.startsWith(DIRECT_FRESHNESS);
+    worst(isOfSource ? name.substring(0, name.indexOf('.')) : name, second, nanos / 1e6);
   }
 
   public long count(String name) {
@@ -137,8 +141,16 @@ public final class Measurement {
 
   /** For each of the three, the worst source's. Sources are never pooled. Null without probes. */
   public @Nullable Times freshness() {
+    return worstOf(FRESHNESS);
+  }
+
+  public @Nullable Times directFreshness() {
+    return worstOf(DIRECT_FRESHNESS);
+  }
+
+  private @Nullable Times worstOf(String kind) {
     return times().entrySet().stream()
-        .filter(named -> named.getKey().startsWith(FRESHNESS))
+        .filter(named -> named.getKey().startsWith(kind))
         .map(Map.Entry::getValue)
         .reduce((a, b) ->
             new Times(

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,12 @@ final class Probes {
   private static final int POLLS_AT_ONCE = 16;
   private static final int IDS_IN_A_POLL = 1000;
 
-  record Probe(Source source, Write write, long due) {}
+  private static final int NODES_AT_ONCE = 32;
+
+  /**
+   * @param isDirect whether {@link DirectProbes} times it too
+   */
+  record Probe(Source source, Write write, long due, boolean isDirect) {}
 
   private final Plan plan;
   private final Target target;
@@ -69,31 +75,39 @@ final class Probes {
     sender.send(creations, Target.Lane.LIVE);
     long version = creations.getFirst().version();
     long deadline = System.nanoTime() + patience.toNanos();
-    List<Integer> visible = items.toTakeDown();
     // A takedown would look instant on a node that does not show its item yet.
-    for (int node = Http.ANY; node < target.http().nodes(); node++) {
-      Http.Reply reply = target.search(node, visible, Set.of(Group.MODERATION));
-      boolean away = Set.of(0, 429, 503, 504).contains(reply.status());
-      if (node != Http.ANY && away && target.promisesMonotonicReads()) {
-        // It is away, and when it is back it must show what another has shown.
-        continue;
-      }
-      while (!reply.isOk()
-          || target.hits(reply).stream()
-                  .filter(hit -> shows(hit, Group.MODERATION, version))
-                  .count()
-              < visible.size()) {
-        if (System.nanoTime() > deadline) {
-          throw new CommandException(
-              "the probes' items are not searchable after "
-                  + patience.toSeconds()
-                  + " s: "
-                  + reply);
-        }
-        Tasks.sleep(Duration.ofMillis(100));
-        reply = target.search(node, visible, Set.of(Group.MODERATION));
-      }
+    awaitItems(Http.ANY, version, deadline, patience);
+    try (Tasks nodes = new Tasks(NODES_AT_ONCE)) {
+      IntStream.range(0, target.http().nodes())
+          .forEach(node -> nodes.start(() -> awaitItems(node, version, deadline, patience)));
     }
+  }
+
+  private void awaitItems(int node, long version, long deadline, Duration patience) {
+    List<Integer> visible = items.toTakeDown();
+    Http.Reply reply = target.search(node, visible, Set.of(Group.MODERATION));
+    boolean away = Set.of(0, 429, 503, 504).contains(reply.status());
+    if (node != Http.ANY && away && target.promisesMonotonicReads()) {
+      // It is away, and when it is back it must show what another has shown.
+      return;
+    }
+    while (!reply.isOk()
+        || target.hits(reply).stream().filter(hit -> shows(hit, Group.MODERATION, version)).count()
+            < visible.size()) {
+      if (System.nanoTime() > deadline) {
+        throw new CommandException(
+            "the probes' items are not searchable after " + patience.toSeconds() + " s: " + reply);
+      }
+      Tasks.sleep(Duration.ofMillis(100));
+      reply = target.search(node, visible, Set.of(Group.MODERATION));
+    }
+  }
+
+  private static boolean shows(Map<Integer, Served> hits, Probe probe) {
+    Served hit = hits.get(probe.write().item());
+    return probe.source().equals(Source.TAKEDOWN)
+        ? hit == null
+        : shows(hit, probe.write().group(), probe.write().version());
   }
 
   private static boolean shows(@Nullable Served hit, Group group, long version) {
@@ -104,6 +118,8 @@ final class Probes {
   /** The probes of one phase. */
   final class Watch {
     private final Window window;
+    private final int directEvery;
+    private final DirectProbes direct;
     private final double probeGapNanos;
     private final Random random = new Random(plan.seed() + plan.part());
     private final List<Source> round = new ArrayList<>(Source.ALL);
@@ -117,8 +133,13 @@ final class Probes {
     private volatile boolean allSent;
     private final AtomicLong recentNanos = new AtomicLong();
 
-    Watch(Phase phase, Window window) {
+    /**
+     * @param directEvery one round of probes in so many is also timed directly; 0 for none
+     */
+    Watch(Phase phase, Window window, int directEvery) {
       this.window = window;
+      this.directEvery = directEvery;
+      direct = new DirectProbes(window, this::isMatched);
       probeGapNanos = 1e9 * plan.parts() / phase.probes() / round.size();
     }
 
@@ -127,6 +148,7 @@ final class Probes {
       List<Probe> due = new ArrayList<>();
       while (isDueBy(time)) {
         long at = nextDue();
+        boolean isDirect = directEvery > 0 && issued / round.size() % directEvery == 0;
         Source source = nextSource();
         Write write = items.take(source);
         if (write == null) {
@@ -136,10 +158,15 @@ final class Probes {
               new Probe(
                   source,
                   announced && source.group() == Group.MODERATION ? write.announced() : write,
-                  at));
+                  at,
+                  isDirect));
         }
       }
       return due;
+    }
+
+    void sent(List<Probe> probes) {
+      probes.stream().filter(Probe::isDirect).forEach(direct::sent);
     }
 
     void acknowledged(List<Probe> probes) {
@@ -159,7 +186,8 @@ final class Probes {
     /** Polls until every probe has been seen, or for so long after the last was sent. */
     void poll(Duration patience) {
       long deadline = Long.MAX_VALUE;
-      try (Tasks searches = new Tasks(POLLS_AT_ONCE)) {
+      try (direct;
+          Tasks searches = new Tasks(POLLS_AT_ONCE)) {
         while (!(allSent && waiting.isEmpty()) && System.nanoTime() < deadline) {
           searches.awaitRoom();
           long now = System.nanoTime();
@@ -216,17 +244,23 @@ final class Probes {
       Map<Integer, Served> hits = reads.check(target.hits(reply), began);
       try (Tasks confirmations = new Tasks(POLLS_AT_ONCE)) {
         for (Probe probe : probes) {
-          Write write = probe.write();
-          Served hit = hits.get(write.item());
-          boolean shown =
-              probe.source().equals(Source.TAKEDOWN)
-                  ? hit == null
-                  : shows(hit, write.group(), write.version());
-          if (shown && waiting.containsKey(probe)) {
+          if (shows(hits, probe) && waiting.containsKey(probe)) {
             confirmations.start(() -> confirm(node, probe));
           }
         }
       }
+    }
+
+    private boolean isMatched(Probe probe) {
+      Write write = probe.write();
+      if (!target.findsByValue(write)) {
+        long began = System.nanoTime();
+        Http.Reply reply = target.search(Http.ANY, List.of(write.item()), Set.of(write.group()));
+        if (!reply.isOk() || !shows(reads.check(target.hits(reply), began), probe)) {
+          return false;
+        }
+      }
+      return target.confirms(Http.ANY, write);
     }
 
     private void confirm(int node, Probe probe) {
@@ -234,6 +268,7 @@ final class Probes {
       if (target.confirms(node, probe.write()) && waiting.remove(probe) != null) {
         window.timeSince(Measurement.FRESHNESS + probe.source().name(), probe.due());
         timeSinceAcknowledged(probe);
+        direct.ended(probe);
         long age = System.nanoTime() - probe.due();
         recentNanos.updateAndGet(recent -> recent + (age - recent) / RECENT_PROBES);
         findings.pass(Check.PROBES_BECOME_SEARCHABLE, 1);

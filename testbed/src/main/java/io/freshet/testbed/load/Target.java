@@ -71,4 +71,9 @@ public interface Target {
    * too. It is true of a value that is only stored, and of a takedown unless its lookup is owed.
    */
   boolean confirms(int node, Write probe);
+
+  /** Whether {@link #confirms} searches for the value, and so needs no search by id before it. */
+  default boolean findsByValue(Write probe) {
+    return false;
+  }
 }

@@ -27,12 +27,12 @@ public record Usage(Map<String, Double> amounts) {
   }
 
   /**
-   * Reads an answer of {@code /v1/node}.
+   * Reads the answers of {@code /v1/node} and {@code /metrics}.
    *
    * @param withMachine false if another node answers for the same machine
    */
-  static Usage read(JsonNode node, boolean withMachine) {
-    Map<String, Double> amounts = new TreeMap<>();
+  static Usage read(JsonNode node, String metrics, boolean withMachine) {
+    Map<String, Double> amounts = new TreeMap<>(Steps.read(metrics));
     Map.of(
             Measurement.NODE_CORES,
             "/cpu_seconds",
