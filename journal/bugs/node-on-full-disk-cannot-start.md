@@ -1,6 +1,6 @@
 # node-on-full-disk-cannot-start
 
-Status: open
+Status: fixed
 Rank: 2
 
 If all three nodes reboot while one disk has no free byte, that node can fail to start, and the two sound nodes then serve nothing until it does or an operator vouches.
@@ -12,16 +12,20 @@ The node exited with "cannot use the data folder", and "No space left on device"
 
 ## The cause
 
-That fix lets a running node answer from memory. But `FileDisk` needs a block for its folder `.trash` as it opens, so the node never gets that far. Why the earlier run had that block is not known.
+That fix lets a running node answer from memory. But `FileDisk` removed its folder `.trash` and made it again as it opened. That frees a block and asks for one, and whatever fills the disk may take it in between.
+
+A start writes in one more place. RocksDB, Zstandard and Netty unpack their native libraries into `/tmp`, which on a machine with one disk is just as full.
+All else that a start writes may fail without ending it: the log, the stores, the indexes, the saved map and the rehearsal's folder.
 
 ## The fix
 
-None has been tried. Opening a folder must need no free block.
+`.trash` is emptied, and stays. If it is missing and cannot be made, it is made when it is first needed. If `/tmp` has under 64 MiB free, `bin/freshet` has a node unpack its libraries into `/dev/shm`.
 
 ## The test
 
-The command above. It is not known whether it fails each time, and it has no time limit of its own for this wait. There is no case in `testbed/open-bugs` yet.
+`FileDiskTest.openingAgainEmptiesTheTrashAndMakesNoNewName` and `opensThoughTheTrashCannotBeMadeAndMakesItLater`, and the command above. The faults with reboots now fail at once if a node exits, or if new writes are not served within 60 s.
+The start with a full `/tmp` was tried once, in a mount namespace, and has no test.
 
 ## The cost
 
-None yet.
+A node still cannot start if `/tmp` is full and `/dev/shm` is mounted `noexec`, as in Docker. The Helm chart gives `/tmp` a volume of its own.

@@ -19,9 +19,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A data folder on a real file system. Names that start with a dot are its own. */
 public final class FileDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
   private static final String TRASH = ".trash";
   private static final int BLOCK_BYTES = 4096;
 
@@ -51,14 +54,31 @@ public final class FileDisk implements Disk, AutoCloseable {
           Path root = folder.toRealPath();
           FolderClaim claim = FolderClaim.take(root, release);
           try {
-            removeAll(root.resolve(TRASH));
-            DurableFiles.createFolders(root.resolve(TRASH));
+            emptyTrash(root.resolve(TRASH));
             return new FileDisk(root, claim, new RocksStores(storeMemoryBytes));
           } catch (IOException failure) {
             claim.close();
             throw failure;
           }
         });
+  }
+
+  /**
+   * A node must start on a full disk, since its peers may need its word. So the folder itself
+   * stays: another program could take its block. Deleting needs it too, and makes it if need be.
+   */
+  private static void emptyTrash(Path trash) throws IOException {
+    try {
+      DurableFiles.createFolders(trash);
+    } catch (IOException noRoom) {
+      LOG.warn("Cannot make {} yet: {}", trash, noRoom.toString());
+      return;
+    }
+    MoreFiles.deleteDirectoryContents(trash, RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  private Path placeInTrash() {
+    return folder(TRASH).resolve(UUID.randomUUID().toString());
   }
 
   /** The level with which the folder is marked. */
@@ -180,7 +200,7 @@ public final class FileDisk implements Disk, AutoCloseable {
           Path doomed = path;
           if (Files.isDirectory(path)) {
             // Moved away first, so that a crash never leaves half a store under its name.
-            doomed = root.resolve(TRASH).resolve(UUID.randomUUID().toString());
+            doomed = placeInTrash();
             Files.move(path, doomed, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.sync(DurableFiles.parent(path));
           }
@@ -208,7 +228,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public ScratchFile scratch() {
-    return new TemporaryFile(root.resolve(TRASH).resolve(UUID.randomUUID().toString()));
+    return new TemporaryFile(placeInTrash());
   }
 
   @Override

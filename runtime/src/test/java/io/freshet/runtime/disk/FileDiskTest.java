@@ -18,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,35 @@ class FileDiskTest {
 
   private static Write put(int key, int value) {
     return new Write(bytes(key), bytes(value));
+  }
+
+  /** On a full disk, another program takes any block that a start frees. */
+  @Test
+  void openingAgainEmptiesTheTrashAndMakesNoNewName() throws IOException {
+    disk.close();
+    Files.createDirectories(folder.resolve(".trash/half/deleted"));
+    Files.setLastModifiedTime(folder, FileTime.fromMillis(0));
+
+    open();
+
+    assertThat(Files.getLastModifiedTime(folder).toMillis()).isZero();
+    assertThat(folder.resolve(".trash")).isEmptyDirectory();
+  }
+
+  @Test
+  void opensThoughTheTrashCannotBeMadeAndMakesItLater() throws IOException {
+    disk.folder("doomed");
+    disk.close();
+    Path trash = folder.resolve(".trash");
+    Files.delete(trash);
+    // No folder can be made under the name of a broken link.
+    Files.createSymbolicLink(trash, folder.resolve("nowhere"));
+
+    open();
+    Files.delete(trash);
+    disk.delete("doomed");
+
+    assertThat(disk.list("")).isEmpty();
   }
 
   @Test

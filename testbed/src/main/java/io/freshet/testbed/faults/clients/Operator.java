@@ -105,14 +105,25 @@ public final class Operator {
                 .anyMatch(sequence -> sequence >= changes));
   }
 
-  /** Waits until the load's writes have moved every shard on, and searches see them. */
-  public void awaitNewWritesServed() {
-    List<Long> before = sequences(awaitAnswer("/v1/fence").path("fence").asString());
+  /**
+   * Waits until the load's writes have moved every shard on, and searches see them.
+   *
+   * @param check runs meanwhile, and throws if waiting has no point
+   */
+  public void awaitNewWritesServed(Duration limit, Runnable check) {
+    List<Long> before = new ArrayList<>();
     await(
         "new writes to be served",
+        Duration.ofMillis(100),
+        limit,
         () -> {
+          check.run();
           String fence = get("/v1/fence").path("fence").asString("");
           List<Long> now = sequences(fence);
+          if (before.isEmpty()) {
+            before.addAll(now);
+            return false;
+          }
           return now.size() == before.size()
               && IntStream.range(0, now.size()).allMatch(at -> now.get(at) > before.get(at))
               && http.get(http.pick(), "/v1/cut?wait_for=" + fence).isOk();
@@ -158,11 +169,15 @@ public final class Operator {
   }
 
   public void await(String what, Duration pause, BooleanSupplier condition) {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    await(what, pause, PATIENCE, condition);
+  }
+
+  public void await(String what, Duration pause, Duration limit, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + limit.toNanos();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - deadline > 0) {
         throw new CommandException(
-            "waited %d s for %s. The status: %s".formatted(PATIENCE.toSeconds(), what, status()));
+            "waited %d s for %s. The status: %s".formatted(limit.toSeconds(), what, status()));
       }
       Tasks.sleep(pause);
     }

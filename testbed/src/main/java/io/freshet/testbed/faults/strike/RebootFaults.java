@@ -1,5 +1,6 @@
 package io.freshet.testbed.faults.strike;
 
+import io.freshet.cli.CommandException;
 import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.load.Tasks;
 import java.io.IOException;
@@ -14,6 +15,9 @@ import java.util.List;
 final class RebootFaults {
   /** The manual promises to do without a witness that has been away for a minute. */
   private static final Duration LONG_ABSENCE = Duration.ofSeconds(65);
+
+  /** From the start of the rebooted nodes. */
+  private static final Duration TIME_TO_SERVE = Duration.ofSeconds(60);
 
   private final Nodes nodes;
   private final Operator operator;
@@ -45,6 +49,13 @@ final class RebootFaults {
       awaitNewsOfTheDisk();
       blows.hold();
       blows.note("free the disk of", sick);
+    } catch (CommandException failure) {
+      blows.note("failed: " + failure.getMessage());
+      // The checks that follow would each wait for a cluster that cannot return.
+      if (!nodes.isRunning(sick)) {
+        blows.start(sick);
+      }
+      throw failure;
     }
     blows.makeServe(sick, victims);
   }
@@ -86,7 +97,7 @@ final class RebootFaults {
   }
 
   private void awaitService() {
-    operator.awaitNewWritesServed();
+    operator.awaitNewWritesServed(TIME_TO_SERVE, nodes::requireRunning);
     blows.note("new writes are served");
   }
 
