@@ -117,7 +117,7 @@ Most of what is left is decoding and copying the row. Bulk rows and changes on a
 - With named lives, an earlier item's child binds again if the new item's only linking child is removed. Ending it for good would depend on the order of the new item's lines.
 - In a group that staging numbers, a time that is first written after the delete is still not kept.
 - A ban that comes after an inherited link was read as harmless does not bind.
-- Where 0.6.0 kept a link beside a 404, the version of that link is not known. A late value below the 404 then loses, as it did under 0.6.0.
+- Where 0.6.0 kept a link beside a 404, the version of that link is not known. A late value below the 404 that has another link then hides the item, until a newer value comes or an operator releases it.
 
 ## The fixes on three nodes
 

@@ -90,13 +90,14 @@ public final class RecordBuilder {
 
   /**
    * An earlier item's times are served as a withdrawn value's are, since queries apply the clock.
+   * They are no value to go by while the item's own first one is owed.
    */
   private Row withInheritedTimes(Row row) {
     Row served = row;
     for (Cell cell : row.cellsWithEarlierWrites()) {
       Fields binding = cell.marks().earlier().binding();
       Fields times = FieldEdits.only(binding, configuration.boundsAcrossRollback(cell.group()));
-      if (cell.version() == null && !binding.equals(Fields.EMPTY)) {
+      if (cell.version() == null && cell.owed() == null && !binding.equals(Fields.EMPTY)) {
         Marks marks = cell.marks().withdrawn(cell.changedAt(), null);
         served =
             served.with(
@@ -383,7 +384,7 @@ public final class RecordBuilder {
     for (Cell cell : row.cellsWithEarlierWrites()) {
       GroupSpec group = configuration.group(cell.group());
       if (group != null && cell.marks().earlier().isUnread() && configuration.valueCanHide(group)) {
-        return "an earlier value of %s, which could hide it, was announced and never read"
+        return "an earlier value of %s, which could hide it, was never read, or came too late to be ordered"
             .formatted(group.name());
       }
     }

@@ -31,7 +31,11 @@ public record EarlierWrites(List<Write> writes, Fields binding, boolean isUnread
     ANNOUNCEMENT,
     /** A dead letter's hold, whose version ends in that letter's stamp. */
     HOLD,
-    NOT_FOUND
+    NOT_FOUND,
+    /** Says that an earlier release may have kept a value under this version, which is a 404's. */
+    UNDATED,
+    /** A value that came late, and may be newer than an {@link #UNDATED} one that differs. */
+    DOUBT
   }
 
   /**
@@ -55,7 +59,7 @@ public record EarlierWrites(List<Write> writes, Fields binding, boolean isUnread
     }
 
     public boolean isDebt() {
-      return kind == Kind.ANNOUNCEMENT || kind == Kind.HOLD;
+      return kind == Kind.ANNOUNCEMENT || kind == Kind.HOLD || kind == Kind.DOUBT;
     }
 
     public boolean isWholeValue() {

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.assembly.orders.Line.Kind;
 import io.freshet.assembly.orders.Line.Value;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Orders that release 0.6.0 got wrong. Each {@link Run} also checks the notices, and has the {@link
@@ -134,6 +138,73 @@ class LateLinesTest {
     run.writeParent(FIRST_HOP, Value.FINE, 2, Value.DOWN);
 
     assertThat(run.finish()).isEqualTo(onlyTheOwner(2));
+  }
+
+  @ParameterizedTest(name = "the next item comes at step {0}")
+  @ValueSource(ints = {0, 1, 2})
+  void lateLinkBelowA404OfTheLastReleaseHidesTheItem(int nextItemAt) {
+    Run run = afterA404OfTheLastRelease();
+    List<Runnable> steps =
+        new ArrayList<>(
+            List.of(
+                () -> run.interrupt(Interruption.UPGRADE),
+                () -> run.send(Line.put(SUBJECT, 2, 2, Value.DOWN), true)));
+    steps.add(nextItemAt, () -> run.send(owner(3), true));
+
+    steps.forEach(Runnable::run);
+
+    assertThat(run.finish()).isEqualTo(HIDDEN);
+  }
+
+  @Test
+  void copyOfTheLinkThatWasKeptHidesNothingAndANewerValueEndsADoubt() {
+    Run run = afterA404OfTheLastRelease();
+    run.interrupt(Interruption.UPGRADE);
+
+    run.send(Line.put(SUBJECT, 2, 1, Value.FINE), true);
+    assertThat(run.finish()).isNotEqualTo(HIDDEN);
+    run.send(Line.put(SUBJECT, 2, 2, Value.DOWN), true);
+    assertThat(run.finish()).isEqualTo(HIDDEN);
+    run.send(Line.put(SUBJECT, 2, 4, Value.FINE), true);
+    assertThat(run.finish()).contains("subject=[FINE, 2.4]");
+    run.send(owner(3), true);
+    assertThat(run.finish()).isNotEqualTo(HIDDEN);
+  }
+
+  @Test
+  void operatorEndsADoubtForGood() {
+    Run run = afterA404OfTheLastRelease();
+    run.interrupt(Interruption.UPGRADE);
+    run.send(Line.put(SUBJECT, 2, 2, Value.IN_FINE), true);
+    assertThat(run.finish()).isEqualTo(HIDDEN);
+
+    run.release(SUBJECT);
+    run.send(Line.put(SUBJECT, 2, 2, Value.IN_FINE), true);
+
+    assertThat(run.finish()).isNotEqualTo(HIDDEN);
+  }
+
+  @Test
+  void inheritedLinkDoesNotStandInForTheItemsOwnUnreadOne() {
+    Run run = new Run(Way.ONE_HOP, Way.ONE_HOP.configuration(true), true);
+    run.send(Line.put(SUBJECT, 2, 6, Value.FINE), false);
+    run.send(owner(3), false);
+    // A restore reads the harmless parent as bulk work, which keeps the link.
+    run.interrupt(Interruption.RESTORE);
+
+    run.send(Line.of(Kind.ANNOUNCE, SUBJECT, 3, 7), true);
+
+    assertThat(run.finish()).isEqualTo(HIDDEN);
+  }
+
+  /** The kept link leads to an expiry in the future. */
+  private static Run afterA404OfTheLastRelease() {
+    Run run = new Run(Way.PARENTS_TIME, Way.PARENTS_TIME.configuration(true), false);
+    run.allowHiding();
+    run.send(owner(2), true);
+    run.send(Line.put(SUBJECT, 2, 1, Value.FINE), true);
+    run.send(Line.of(Kind.NOT_FOUND, SUBJECT, 2, 3), true);
+    return run;
   }
 
   private static Line owner(int life) {

@@ -100,6 +100,11 @@ final class Run {
     mayStayHidden = true;
   }
 
+  /** Ends what the item has inherited in a group, as an operator does. */
+  void release(int group) {
+    shard.write(new Change.Release(ID, group, Cell.EARLIER_ITEMS), false);
+  }
+
   void interrupt(Interruption interruption) {
     switch (interruption) {
       case UPGRADE -> {

@@ -95,9 +95,13 @@ record Binding(Configuration configuration, GroupSpec group) {
 
   /**
    * The version that a lookup or a dead letter is asked for. Just above a 404, it says that the row
-   * went before an announced version of it was read.
+   * went before an announced version of it was read. Null if nobody could pay what is owed.
    */
-  static Version debtOf(List<Write> writes) {
+  static @Nullable Version debtOf(List<Write> all) {
+    List<Write> writes = all.stream().filter(write -> !UndatedValues.isMark(write)).toList();
+    if (writes.stream().noneMatch(Write::isDebt)) {
+      return null;
+    }
     List<Write> holds = writes.stream().filter(write -> write.kind() == Kind.HOLD).toList();
     Write last =
         Collections.min(
@@ -112,6 +116,7 @@ record Binding(Configuration configuration, GroupSpec group) {
   private boolean hides(Write debt, List<Write> writes) {
     boolean hasValueToGoBy =
         !group.many()
+            && debt.kind() != Kind.DOUBT
             && writes.stream()
                 .anyMatch(
                     write -> write.isWholeValue() && Objects.equals(write.life(), debt.life()));

@@ -125,37 +125,46 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
           group.many()
               ? children(written, ChildList.read(cell.valueOrEmpty(step.largeValues())), last)
               : List.of(valueIn(cell, written, requireNonNull(last))));
+      if (isNeverNoted()) {
+        writes.add(new Write(Kind.UNDATED, written, requireNonNull(last)));
+      }
       writes.addAll(cell.hasLeftDebt() ? debtsIn(cell, life) : List.of());
     } else if (!group.many() && (cell.version() == null || cell.isWithdrawn())) {
       last = last != null ? last : lastValueIn(cell);
+      Version stated = cell.statedVersion();
       if (last != null) {
         writes.add(value(life, last, Fields.EMPTY));
-      } else if (cell.statedVersion() != null) {
-        writes.add(new Write(Kind.NOT_FOUND, life, cell.statedVersion()));
+      } else if (stated != null && withdrawnIn(cell).equals(Fields.EMPTY)) {
+        writes.add(new Write(Kind.NOT_FOUND, life, stated));
+      } else if (stated != null) {
+        // Where nothing was noted, no late value may lift what the cell has kept.
+        writes.add(value(life, stated, Fields.EMPTY));
+        writes.add(new Write(Kind.UNDATED, life, stated));
       }
     }
     return writes;
   }
 
-  /** The version of the last value of a floor or a withdrawn cell; null if it may have had none. */
+  /** The version of the last value of a floor or a withdrawn cell; null if that is not known. */
   private @Nullable Version lastValueIn(Cell cell) {
     if (cell.marks().absentAt() == null) {
-      // Only a judged group's floor has noted that its version is a 404's.
-      boolean mayBeOf404 =
-          cell.version() == null && group.lookup() != null && !step.configuration().isJudged(group);
-      return mayBeOf404 ? null : cell.statedVersion();
+      return cell.version() == null && isNeverNoted() ? null : cell.statedVersion();
     }
     Version noted =
         step.configuration().group(group.id()) == null
             ? null
             : new Absences(step, cell).lastValueBeforeNotFound();
-    if (noted != null && noted.isAfter(Version.of(0))) {
-      return noted;
-    }
-    // Where nothing was noted, no late value may lift what the cell has kept.
-    return cut(cell.valueOrEmpty(step.largeValues())).equals(Fields.EMPTY)
-        ? null
-        : cell.statedVersion();
+    return noted != null && noted.isAfter(Version.of(0)) ? noted : null;
+  }
+
+  /** Release 0.6.0 noted only in a judged group that a version was a 404's, and not a value's. */
+  private boolean isNeverNoted() {
+    return group.lookup() != null && !group.many() && !step.configuration().isJudged(group);
+  }
+
+  /** The times and links that the cell has kept beside a 404. */
+  Fields withdrawnIn(Cell cell) {
+    return cell.isWithdrawn() ? cut(cell.valueOrEmpty(step.largeValues())) : Fields.EMPTY;
   }
 
   /** Release 0.6.0 noted the life of a late value beside the cell's. */

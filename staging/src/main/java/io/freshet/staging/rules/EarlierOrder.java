@@ -103,10 +103,14 @@ record EarlierOrder(boolean readsEveryVersion) {
 
   private boolean passes(Write one, Write other) {
     int order = compare(one, other);
+    if (UndatedValues.isMark(other)) {
+      return one.kind() == other.kind() ? order >= 0 : (one.kind() == Kind.VALUE && order > 0);
+    }
     return switch (one.kind()) {
       // A complete list does not pass its own children.
       case VALUE ->
           (one.isWholeValue() && !other.key().equals(EarlierWrites.WHOLE)) ? order > 0 : order >= 0;
+      case UNDATED, DOUBT -> false;
       case HOLD -> other.kind() == Kind.HOLD && order >= 0;
       case ANNOUNCEMENT, NOT_FOUND ->
           (other.kind() == Kind.ANNOUNCEMENT || other.kind() == one.kind())

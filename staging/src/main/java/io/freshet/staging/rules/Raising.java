@@ -79,12 +79,14 @@ final class Raising {
               .withEarlier(
                   binding.of(
                       unread.stream()
-                          .filter(write -> write.kind() != Kind.VALUE && write.kind() != Kind.HOLD)
+                          .filter(write ->
+                              write.kind() == Kind.ANNOUNCEMENT || write.kind() == Kind.NOT_FOUND)
                           .toList(),
                       own)));
     }
 
     List<Write> brought = change == null ? List.of() : broughtBy(change, writes);
+    writes.addAll(UndatedValues.doubts(brought, writes, cut.withdrawnIn(after)));
     writes.addAll(brought);
     writes = order.unpassed(order.highest(writes), own);
     if (!own.isEmpty() && group.many()) {
@@ -300,12 +302,12 @@ final class Raising {
       raised = atNextVersion(raised);
     }
     raised = raised.withMarks(raised.marks().withEarlier(earlier));
-    if (!earlier.isUnread() || raised.latest() != null) {
+    Version debt = earlier.isUnread() ? Binding.debtOf(earlier.writes()) : null;
+    if (debt == null || raised.latest() != null) {
       return raised;
     }
     // It shows as the cell's debt, so that a lookup is asked, and a dead letter finds its hold.
     Version floor = requireNonNullElse(raised.statedVersion(), Version.of(0));
-    Version debt = Binding.debtOf(earlier.writes());
     boolean isAskedFor =
         group.lookup() != null || Tombstones.isJustAbove(debt) || !debt.isAfter(floor);
     return isAskedFor
