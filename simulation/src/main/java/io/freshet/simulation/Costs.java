@@ -7,6 +7,7 @@ import java.time.Duration;
  *
  * @param task for each task of the loop
  * @param packet at each end of a message. Further ones to that peer in the same task cost a fifth
+ * @param kilobyte for decoding and using so much of a message. Sending it costs a quarter
  * @param handshake at each end of a process's first message to or from a peer
  * @param coldSlowdown how many times as long all work takes in a new process
  * @param warming the work after which it has its full speed. It gains that evenly
@@ -15,19 +16,21 @@ import java.time.Duration;
 public record Costs(
     Duration task,
     Duration packet,
+    Duration kilobyte,
     Duration handshake,
     double coldSlowdown,
     Duration warming,
     double slowness) {
   /** Work takes no time. */
   public static final Costs FREE =
-      new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, 1);
+      new Costs(Duration.ZERO, Duration.ZERO, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, 1);
 
   /** A small cloud machine with TLS, whose code is compiled. */
   public static final Costs WARM =
       new Costs(
           Duration.ofNanos(5_000),
           Duration.ofNanos(60_000),
+ Duration.ZERO,
           Duration.ofMillis(2),
           1,
           Duration.ZERO,
@@ -35,9 +38,13 @@ public record Costs(
 
   /** The same without a rehearsal. */
   public static final Costs COLD =
-      new Costs(WARM.task, WARM.packet, WARM.handshake, 10, Duration.ofSeconds(30), 1);
+      new Costs(WARM.task, WARM.packet, WARM.kilobyte, WARM.handshake, 10, Duration.ofSeconds(30), 1);
+
+  /** As the profiles of a busy fleet's hubs show, with the kernel's tunnels and the merging. */
+  public static final Costs FLEET =
+      new Costs(WARM.task, Duration.ofNanos(80_000), Duration.ofNanos(40_000), WARM.handshake, 1, Duration.ZERO, 1);
 
   public Costs slowedBy(double factor) {
-    return new Costs(task, packet, handshake, coldSlowdown, warming, slowness * factor);
+    return new Costs(task, packet, kilobyte, handshake, coldSlowdown, warming, slowness * factor);
   }
 }

@@ -175,7 +175,7 @@ public final class Network {
       if (!loop.isAlive()) {
         return;
       }
-      loop.processor().sendsOrReceives(to);
+      loop.processor().sends(to, body.getSerializedSize());
       Message message = new Message(self, to, lane, header, body);
       observers.forEach(observer -> observer.accept(message));
       if (isCut(self, to) || isFiltered(message) || happens(conditions.loss())) {
@@ -192,7 +192,7 @@ public final class Network {
         String sentFor = cluster;
         Consumer<Receiver> arrival =
             r -> {
-              target.loop.processor().sendsOrReceives(self);
+              target.loop.processor().receives(self, bytes.length);
               String clash = Transport.clash(to, target.cluster, self, sentFor);
               if (clash == null) {
                 r.received(self, lane, header, ByteBuffer.wrap(bytes));

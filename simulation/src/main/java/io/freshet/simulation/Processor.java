@@ -16,6 +16,7 @@ final class Processor {
   static final int CORES = 2;
 
   private static final int MESSAGES_FOR_A_PACKET = 5;
+  private static final int SENT_BYTES_FOR_A_RECEIVED_ONE = 4;
   private static final int USUAL_SPEED = 2500;
 
   /** Tasks that run one after another. */
@@ -67,6 +68,7 @@ final class Processor {
   private Costs costs;
   private @Nullable Line running;
   private long worked;
+  private double shareTaken;
 
   Processor(Scheduler scheduler, Costs costs) {
     this.scheduler = scheduler;
@@ -77,9 +79,13 @@ final class Processor {
     this.costs = costs;
   }
 
+  void setShareTaken(double share) {
+ shareTaken = share;
+ }
+
   /** Machines that are all alike report none. */
   int speed() {
-    return costs.slowness() == 1 ? 0 : (int) (USUAL_SPEED / costs.slowness());
+    return costs.slowness() == 1 ? 0 : (int) (USUAL_SPEED * (1 - shareTaken) / costs.slowness());
   }
 
   /** The time for the running task. */
@@ -97,10 +103,19 @@ final class Processor {
     spend(costs.task().toNanos());
   }
 
-  void sendsOrReceives(NodeId peer) {
+  void sends(NodeId peer, int bytes) {
+    handles(peer, bytes / SENT_BYTES_FOR_A_RECEIVED_ONE);
+  }
+
+  void receives(NodeId peer, int bytes) {
+    handles(peer, bytes);
+  }
+
+  private void handles(NodeId peer, int bytes) {
     long handshake = peers.add(peer) ? costs.handshake().toNanos() : 0;
     long packet = costs.packet().toNanos();
-    spend(handshake + (peersOfTheTask.add(peer) ? packet : packet / MESSAGES_FOR_A_PACKET));
+    long content = costs.kilobyte().toNanos() * bytes / 1000;
+ spend(handshake + content + (peersOfTheTask.add(peer) ? packet : packet / MESSAGES_FOR_A_PACKET));
   }
 
   /** Gives the time that so much warm work takes now. */

@@ -120,6 +120,11 @@ public final class SimulatedNode {
     loop().processor().setCosts(costs);
   }
 
+  /** Lowers the speed that the present process reports, as a real one does. It stalls nothing. */
+  public void setShareTakenByItsHost(double share) {
+    loop().processor().setShareTaken(share);
+  }
+
   /** The present process's threads for clients' requests. */
   public Executor requests() {
     return requireNonNull(latest).workers().requests();

@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 
 /**
  * Stands in for the index's ranking. Every search matches the visible hot items, the most viewed
- * first. A search for words scores each by the statistics that came with it.
+ * first. A search for words scores each by the statistics that came with it. Any word but {@link
+ * #PLAIN_WORD} shuffles the items, so that different searches find their hits in different shards.
  */
 final class HotItemRanker implements Ranker {
+  static final String PLAIN_WORD = "item";
+
   private static final Comparator<ByteString> BYTES =
       ByteString.unsignedLexicographicalComparator();
 
@@ -38,6 +42,13 @@ final class HotItemRanker implements Ranker {
     return engagement != null && engagement.get(0) instanceof Number views ? views.longValue() : 0;
   }
 
+  /** Hits with a higher one come first. */
+  static long merit(ItemRecord record, String word) {
+    return word.equals(PLAIN_WORD)
+        ? views(record)
+        : new SplittableRandom(((long) word.hashCode() << 32) + record.id().hash()).nextLong() >>> 1;
+  }
+
   @Override
   public void rank(
       Search search,
@@ -46,6 +57,8 @@ final class HotItemRanker implements Ranker {
       Deadline deadline,
       QueryReply.Builder reply) {
     float rarity = search.hasStatistics() ? search.getStatistics().getRarities(0) : 1;
+    String word =
+ search.getWords().getWantedCount() > 0 ? search.getWords().getWanted(0).getTerms(0) : PLAIN_WORD;
     List<RankedItem> matches = new ArrayList<>();
     for (ShardCut cut : asked) {
       IndexView view = views.get(cut.getShard());
@@ -59,7 +72,7 @@ final class HotItemRanker implements Ranker {
               RankedItem.newBuilder()
                   .setShard(cut.getShard())
                   .setId(ByteString.copyFrom(item.id().utf8()))
-                  .setKey(ByteString.copyFrom(Longs.toByteArray(~views(item))))
+                  .setKey(ByteString.copyFrom(Longs.toByteArray(~merit(item, word))))
                   .setScore(rarity * views(item))
                   .build());
         }

@@ -43,6 +43,9 @@ public enum Scenario {
   /** A fleet's full rate of searches, on uneven machines that stall and fail. */
   UNEVEN(75),
 
+  /** A fleet's searches are timed, on hosts that take time from its machines as real ones did. */
+  BUSY_HOSTS(12),
+
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
   ONE_PART(5),
   /** The same with one assembler and one search node, so that no other can take their place. */
@@ -72,7 +75,7 @@ public enum Scenario {
           Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES, OVERLOAD, UNEVEN -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
+      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
               nodes,
@@ -105,6 +108,7 @@ public enum Scenario {
       case SEARCHES -> new SearchScript(simulation).play();
       case OVERLOAD -> new OverloadScript(simulation).play();
       case UNEVEN -> new UnevenScript(simulation).play();
+      case BUSY_HOSTS -> new BusyHostsScript(simulation).play();
       case RECOVERY -> new RecoveryScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }

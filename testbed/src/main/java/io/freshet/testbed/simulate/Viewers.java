@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Ordering;
 import io.freshet.control.ClusterMap;
 import io.freshet.model.Fence;
 import io.freshet.model.ItemId;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class Viewers {
   private static final int MOST_HITS = 12;
+  private static final int USUAL_HITS = 10;
 
   private record ViewName(int shard, long index, long sequence) {}
 
@@ -50,6 +52,7 @@ final class Viewers {
   private @Nullable Duration limit;
   private Duration slowest = Duration.ZERO;
   private long answered;
+  private boolean shuffles;
   private Listener listener = (_, _) -> {};
 
   Viewers(World world, Referee referee, Cluster cluster) {
@@ -72,6 +75,11 @@ final class Viewers {
               search();
               searchAt(rate);
             });
+  }
+
+  /** From now on, each search asks for ten hits in an order of its own. */
+  void shuffle() {
+    shuffles = true;
   }
 
   void listen(Listener listener) {
@@ -99,9 +107,10 @@ final class Viewers {
   }
 
   private void search() {
-    int hits = 1 + world.random().nextInt(MOST_HITS);
-    boolean byWords = world.random().nextBoolean();
-    String order = byWords ? "\"q\": \"item\"" : "\"sort\": [\"engagement.views:desc\"]";
+    int hits = shuffles ? USUAL_HITS : 1 + world.random().nextInt(MOST_HITS);
+    boolean byWords = shuffles || world.random().nextBoolean();
+ String word = shuffles ? "w" + world.random().nextInt(1_000_000) : HotItemRanker.PLAIN_WORD;
+    String order = byWords ? "\"q\": \"" + word + "\"" : "\"sort\": [\"engagement.views:desc\"]";
     JsonNode body =
         Json.readTree(
             "{%s, \"limit\": %d, \"count\": true}".formatted(order, hits).getBytes(UTF_8));
@@ -114,8 +123,8 @@ final class Viewers {
         node -> node.queries().search(body),
         page -> {
           listener.ended(true, world.now().minus(sentAt));
-          check(page, hits, floor);
-          if (byWords && !page.provisionalScores()) {
+          check(page, word, hits, floor);
+          if (byWords && !shuffles && !page.provisionalScores()) {
             checkScores(page);
           }
           if (allowed != null) {
@@ -129,7 +138,7 @@ final class Viewers {
         });
   }
 
-  private void check(SearchResult page, int hits, Fence floor) {
+  private void check(SearchResult page, String word, int hits, Fence floor) {
     answered++;
     referee.require(
         page.cut().toFence().covers(floor),
@@ -139,7 +148,10 @@ final class Viewers {
         floor);
     shown = shown.merge(page.cut().toFence());
     List<ItemRecord> matches = matchesAt(page.cut().toFence(), page.configuration().index());
-    List<ItemRecord> best = matches.subList(0, Math.min(hits, matches.size()));
+    List<ItemRecord> best = Ordering.from(
+        Comparator.comparingLong((ItemRecord item) -> HotItemRanker.merit(item, word))
+            .reversed()
+            .thenComparing(item -> item.id().toString())).leastOf(matches, hits);
     List<ItemRecord> found = Lists.transform(page.hits(), SearchResult.Hit::record);
     referee.require(
         found.equals(best) && requireNonNull(page.total()) == matches.size(),
@@ -168,10 +180,6 @@ final class Viewers {
             view.stream().filter(item -> map.shardOf(item.id()) == shard).forEach(matches::add);
           }
         });
-    matches.sort(
-        Comparator.comparingLong(HotItemRanker::views)
-            .reversed()
-            .thenComparing(item -> item.id().toString()));
     return matches;
   }
 

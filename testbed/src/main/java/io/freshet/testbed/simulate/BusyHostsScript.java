@@ -1,0 +1,70 @@
+package io.freshet.testbed.simulate;
+
+import io.freshet.simulation.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Times a fleet's searches at their full rate, on {@link Hosts} like those of a real fleet. */
+final class BusyHostsScript {
+  private static final double SEARCHES = 5000;
+  private static final double CHANGES_A_NODE = 20;
+  private static final int ITEMS_A_SHARD = 5;
+
+  /** A ranking takes 200 µs of CPU, and other threads leave it two thirds of the cores. */
+  private static final Duration RANKING = Duration.ofNanos(300_000);
+
+  /** Ten times a real one, so that fewer changes have to be simulated. */
+  private static final Duration INDEXING = Duration.ofMillis(2);
+
+  private static final Duration WARM_UP = Duration.ofSeconds(3);
+  private static final int SECONDS = 3;
+
+  private final Simulation simulation;
+  private final World world;
+  private final Cluster cluster;
+  final SearchFigures figures;
+  final Hosts hosts;
+  private final Sources sources;
+
+  /** Starts the cluster and its changes, but no searches. */
+  BusyHostsScript(Simulation simulation) {
+    this.simulation = simulation;
+    this.world = simulation.world;
+    this.cluster = simulation.cluster;
+    simulation.bootQuietly();
+    fillShards();
+    figures = new SearchFigures(simulation);
+    hosts = new Hosts(world, cluster.machines());
+    cluster.setRankingCost(RANKING);
+    cluster.setIndexCost(INDEXING);
+    sources = new Sources(world, cluster, _ -> {});
+    sources.sendAt(CHANGES_A_NODE * cluster.machines().size());
+    simulation.viewers.shuffle();
+  }
+
+  void play() {
+    for (double rate : List.of(SEARCHES, 2 * SEARCHES)) {
+      warmUpAt(rate);
+      figures.watchFor(SECONDS);
+    }
+    hosts.endStalls();
+    sources.stop();
+    simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);
+    simulation.heal();
+    simulation.await(() -> Optional.of("batches are open").filter(_ -> sources.openBatches() > 0));
+    simulation.traffic.start();
+  }
+
+  void warmUpAt(double rate) {
+    simulation.referee.tell("%.0f searches a second are offered".formatted(rate));
+    simulation.viewers.searchAt(rate);
+    world.runFor(WARM_UP);
+  }
+
+  /** Gives every shard items that searches find. */
+  private void fillShards() {
+    simulation.traffic.loadColdItems(Traffic.HOT_PREFIX + "-stocked-", ITEMS_A_SHARD * cluster.shards());
+    simulation.awaitClients();
+  }
+}
