@@ -30,7 +30,7 @@ public record Costs(
       new Costs(
           Duration.ofNanos(5_000),
           Duration.ofNanos(60_000),
- Duration.ZERO,
+          Duration.ZERO,
           Duration.ofMillis(2),
           1,
           Duration.ZERO,
@@ -38,11 +38,19 @@ public record Costs(
 
   /** The same without a rehearsal. */
   public static final Costs COLD =
-      new Costs(WARM.task, WARM.packet, WARM.kilobyte, WARM.handshake, 10, Duration.ofSeconds(30), 1);
+      new Costs(
+          WARM.task, WARM.packet, WARM.kilobyte, WARM.handshake, 10, Duration.ofSeconds(30), 1);
 
   /** As the profiles of a busy fleet's hubs show, with the kernel's tunnels and the merging. */
   public static final Costs FLEET =
-      new Costs(WARM.task, Duration.ofNanos(80_000), Duration.ofNanos(40_000), WARM.handshake, 1, Duration.ZERO, 1);
+      new Costs(
+          WARM.task,
+          Duration.ofNanos(80_000),
+          Duration.ofNanos(40_000),
+          WARM.handshake,
+          1,
+          Duration.ZERO,
+          1);
 
   public Costs slowedBy(double factor) {
     return new Costs(task, packet, kilobyte, handshake, coldSlowdown, warming, slowness * factor);

@@ -80,8 +80,8 @@ final class Processor {
   }
 
   void setShareTaken(double share) {
- shareTaken = share;
- }
+    shareTaken = share;
+  }
 
   /** Machines that are all alike report none. */
   int speed() {
@@ -115,7 +115,8 @@ final class Processor {
     long handshake = peers.add(peer) ? costs.handshake().toNanos() : 0;
     long packet = costs.packet().toNanos();
     long content = costs.kilobyte().toNanos() * bytes / 1000;
- spend(handshake + content + (peersOfTheTask.add(peer) ? packet : packet / MESSAGES_FOR_A_PACKET));
+    spend(
+        handshake + content + (peersOfTheTask.add(peer) ? packet : packet / MESSAGES_FOR_A_PACKET));
   }
 
   /** Gives the time that so much warm work takes now. */

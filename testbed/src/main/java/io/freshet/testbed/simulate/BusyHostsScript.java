@@ -64,7 +64,8 @@ final class BusyHostsScript {
 
   /** Gives every shard items that searches find. */
   private void fillShards() {
-    simulation.traffic.loadColdItems(Traffic.HOT_PREFIX + "-stocked-", ITEMS_A_SHARD * cluster.shards());
+    simulation.traffic.loadColdItems(
+        Traffic.HOT_PREFIX + "-stocked-", ITEMS_A_SHARD * cluster.shards());
     simulation.awaitClients();
   }
 }

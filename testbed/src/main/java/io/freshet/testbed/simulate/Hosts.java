@@ -11,7 +11,8 @@ import java.util.Set;
 
 /**
  * The hosts of a real fleet, as journal/where-the-time-goes.md measured them. Each stalls its
- * machine as a whole, again and again. Of 384 machines the median one lost 7% of its time, and a sixth lost between a quarter and a half. A fleet of 75 had calmer hosts.
+ * machine as a whole, again and again. Of 384 machines the median one lost 7% of its time, and a
+ * sixth lost between a quarter and a half. A fleet of 75 had calmer hosts.
  */
 final class Hosts {
   private static final double MEDIAN_SHARE_TAKEN = 0.07;
@@ -38,7 +39,8 @@ final class Hosts {
   Hosts(World world, List<SimulatedNode> machines) {
     this.world = world;
     world.network().setConditions(LINKS);
-    double median = machines.size() <= SMALL_FLEET ? MEDIAN_SHARE_IN_A_SMALL_FLEET : MEDIAN_SHARE_TAKEN;
+    double median =
+        machines.size() <= SMALL_FLEET ? MEDIAN_SHARE_IN_A_SMALL_FLEET : MEDIAN_SHARE_TAKEN;
     for (SimulatedNode machine : machines) {
       double luck = StrictMath.exp(SPREAD_OF_SHARES * world.random().nextGaussian());
       double slowness = StrictMath.pow(SPREAD_OF_SPEEDS, world.random().nextDouble() - 0.5);

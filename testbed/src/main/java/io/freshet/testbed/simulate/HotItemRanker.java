@@ -46,7 +46,8 @@ final class HotItemRanker implements Ranker {
   static long merit(ItemRecord record, String word) {
     return word.equals(PLAIN_WORD)
         ? views(record)
-        : new SplittableRandom(((long) word.hashCode() << 32) + record.id().hash()).nextLong() >>> 1;
+        : new SplittableRandom(((long) word.hashCode() << 32) + record.id().hash()).nextLong()
+            >>> 1;
   }
 
   @Override
@@ -58,7 +59,9 @@ final class HotItemRanker implements Ranker {
       QueryReply.Builder reply) {
     float rarity = search.hasStatistics() ? search.getStatistics().getRarities(0) : 1;
     String word =
- search.getWords().getWantedCount() > 0 ? search.getWords().getWanted(0).getTerms(0) : PLAIN_WORD;
+        search.getWords().getWantedCount() > 0
+            ? search.getWords().getWanted(0).getTerms(0)
+            : PLAIN_WORD;
     List<RankedItem> matches = new ArrayList<>();
     for (ShardCut cut : asked) {
       IndexView view = views.get(cut.getShard());

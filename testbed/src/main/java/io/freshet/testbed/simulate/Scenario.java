@@ -75,7 +75,8 @@ public enum Scenario {
           Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS -> Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
+      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS ->
+          Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
               nodes,

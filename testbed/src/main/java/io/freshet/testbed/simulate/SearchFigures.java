@@ -46,12 +46,15 @@ final class SearchFigures {
         failed++;
       }
     });
-    simulation.world.network().observe(message -> {
-      if (message.header().name().startsWith("query.")) {
-        messages.add(message.from());
-        messages.add(message.to());
-      }
-    });
+    simulation
+        .world
+        .network()
+        .observe(message -> {
+          if (message.header().name().startsWith("query.")) {
+            messages.add(message.from());
+            messages.add(message.to());
+          }
+        });
   }
 
   /** Runs the world, and tells what it saw. */
@@ -92,10 +95,18 @@ final class SearchFigures {
             period.messagesASearch(),
             most / seconds,
             Stream.of("hub", "tick", "cut", "rank", "fetch", "serve")
-                .map(step -> step + " " + tenths(added.getOrDefault(step + " ms", 0.0) / Math.max(1, added.getOrDefault(step, 0.0))))
+                .map(step ->
+                    step
+                        + " "
+                        + tenths(
+                            added.getOrDefault(step + " ms", 0.0)
+                                / Math.max(1, added.getOrDefault(step, 0.0))))
                 .collect(Collectors.joining(", ")),
             COUNTERS.stream()
-                .map(name -> name.substring("freshet.".length()) + " " + tenths(added.getOrDefault(name, 0.0) / seconds))
+                .map(name ->
+                    name.substring("freshet.".length())
+                        + " "
+                        + tenths(added.getOrDefault(name, 0.0) / seconds))
                 .collect(Collectors.joining(", "))));
   }
 

@@ -109,7 +109,7 @@ final class Viewers {
   private void search() {
     int hits = shuffles ? USUAL_HITS : 1 + world.random().nextInt(MOST_HITS);
     boolean byWords = shuffles || world.random().nextBoolean();
- String word = shuffles ? "w" + world.random().nextInt(1_000_000) : HotItemRanker.PLAIN_WORD;
+    String word = shuffles ? "w" + world.random().nextInt(1_000_000) : HotItemRanker.PLAIN_WORD;
     String order = byWords ? "\"q\": \"" + word + "\"" : "\"sort\": [\"engagement.views:desc\"]";
     JsonNode body =
         Json.readTree(
@@ -148,10 +148,12 @@ final class Viewers {
         floor);
     shown = shown.merge(page.cut().toFence());
     List<ItemRecord> matches = matchesAt(page.cut().toFence(), page.configuration().index());
-    List<ItemRecord> best = Ordering.from(
-        Comparator.comparingLong((ItemRecord item) -> HotItemRanker.merit(item, word))
-            .reversed()
-            .thenComparing(item -> item.id().toString())).leastOf(matches, hits);
+    List<ItemRecord> best =
+        Ordering.from(
+                Comparator.comparingLong((ItemRecord item) -> HotItemRanker.merit(item, word))
+                    .reversed()
+                    .thenComparing(item -> item.id().toString()))
+            .leastOf(matches, hits);
     List<ItemRecord> found = Lists.transform(page.hits(), SearchResult.Hit::record);
     referee.require(
         found.equals(best) && requireNonNull(page.total()) == matches.size(),
