@@ -141,7 +141,7 @@ Their authors and their testers, all of them models, noted these. They come from
 | Area | Lead |
 |---|---|
 | The comparison | The ids of 10 million rows take 66 to 123 s on one node (seen), so 900 million would take hours, not five minutes. It has not run on several nodes, with Avro, Protobuf or vectors, or against a MySQL replica |
-| | `LateEvents` may miss a partition that is lent to another node at the moment of a repair. A login to a copy of MySQL without GTIDs, or to a standby of another PostgreSQL cluster, may pass for the real server. `sources check` passes a login to a copy of PostgreSQL (seen) |
+| | `LateEvents` may miss a partition that is lent to another node at the moment of a repair |
 | | A block was once falsely reported as staying hidden, for 36 s after a crash of Connect (seen). `status` shows only one of a group's several sources. `restore` asks for a reload while the comparison is about to end that gap |
 | | `DebeziumTrial` says `unchecked: true`, so its faults never meet a comparison |
 | Debezium | Not every listed setting has a real test: TLS, SASL, registries, exactly-once, and some modes of snapshots and times are listed from their definitions. A task that shows as running while it retries its database marks nothing |

@@ -1,9 +1,9 @@
 # login-to-copy-of-mariadb-replaces-rows
 
-Status: open
+Status: fixed
 Rank: 2
 
-If `database` names another MariaDB server that has the same tables and has logged more transactions, the comparison replaces the real rows with that server's, and the source counts as healthy.
+If `database` named another MariaDB server that had the same tables and had logged more transactions, the comparison replaced the real rows with that server's, and the source counted as healthy.
 
 ## Who found it, and how it showed
 
@@ -15,12 +15,17 @@ A model that wrote none of the code, with a script against real Debezium. `sourc
 
 ## The fix
 
-None has been tried. A server that is no replica could be asked for `binlog_gtid_pos` at an event's file and position, which only the server that Debezium reads answers with that event's GTID.
+No comparison starts, and a new source is refused, unless the login is known to reach the connector's own database. `SameDatabase` has the one rule for every kind of server:
+the login has the connector's address, or its server says that it follows that address, or `same_database` lists both. This also covers MySQL without GTIDs, a standby of another PostgreSQL cluster,
+and a copy of PostgreSQL that has a slot of the same name.
+
+Evidence from the logs was weighed and not built. MariaDB's `binlog_gtid_pos` agrees on two servers that one script has filled. A cloned disk keeps MySQL's UUID and PostgreSQL's system identifier.
+MySQL without GTIDs and a standby of PostgreSQL offer a read-only login no such evidence at all.
 
 ## The test
 
-`testbed/open-bugs/connectors/login-to-copy-of-mariadb-replaces-rows`, which is expected to fail.
+`ComparisonTest.loginToACopyThatHasLoggedMoreReplacesNoRow`, and `SameDatabaseTest` for each kind of server and its replicas.
 
 ## The cost
 
-None yet.
+One more line if Kafka Connect and Freshet know the server by different names. The refusal gives that line. One name that leads Kafka Connect and Freshet to different servers is still believed, if the positions in their logs do not contradict it.

@@ -23,4 +23,4 @@ A server that is no standby must have the connector's replication slot. Otherwis
 
 ## The cost
 
-If Debezium reads a standby, the login must be to a standby too. A standby of another cluster, or a server with a slot of the same name, is still believed. `sources check` does not look for the slot.
+If Debezium reads a standby, the login must be to a standby too. A standby of another cluster, or a server with a slot of the same name, was believed until [addresses were compared too](login-to-copy-of-mariadb-replaces-rows.md).

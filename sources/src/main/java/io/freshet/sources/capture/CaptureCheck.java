@@ -61,11 +61,12 @@ public record CaptureCheck(
 
   /** What only the database shows. */
   public List<Objection> ofDatabase(
-      Connection connection, Map<String, List<ConnectorSettings>> writers) throws SQLException {
+      Connection connection, SameDatabase login, Map<String, List<ConnectorSettings>> writers)
+      throws SQLException {
     Set<Objection> found = new LinkedHashSet<>();
     for (var topic : SourceTables.find(connection, writers, listed).entrySet()) {
       List<ConnectorSettings> its = streamingAmong(writers.getOrDefault(topic.getKey(), List.of()));
-      List<Objection> ofLogin = ofLogin(connection, topic.getKey(), its);
+      List<Objection> ofLogin = ofLogin(connection, login, topic.getKey(), its);
       found.addAll(ofLogin);
       if (ofLogin.isEmpty() && topic.getValue().isEmpty()) {
         found.add(
@@ -82,7 +83,8 @@ public record CaptureCheck(
   }
 
   private List<Objection> ofLogin(
-      Connection connection, String topic, List<ConnectorSettings> writers) throws SQLException {
+      Connection connection, SameDatabase login, String topic, List<ConnectorSettings> writers)
+      throws SQLException {
     boolean isPostgres = Dialect.of(connection) == Dialect.POSTGRESQL;
     long databases =
         writers.stream()
@@ -108,9 +110,7 @@ public record CaptureCheck(
                 "correct the url under database"));
       }
     }
-    return isPostgres && !writers.isEmpty()
-        ? new PostgresTables(connection, columns).ofDatabase(writers.getFirst())
-        : List.of();
+    return writers.isEmpty() ? List.of() : login.objectionTo(writers.getFirst()).stream().toList();
   }
 
   private Set<Objection> ofTable(

@@ -108,18 +108,6 @@ record PostgresTables(Connection connection, UsedColumns columns) {
   private record Typed(TableShape.Column column, boolean isGenerated) {}
 
   /** The login must be to the connector's own database, or all else would be judged in vain. */
-  List<Objection> ofDatabase(ConnectorSettings writer) throws SQLException {
-    String own = Database.column(connection, "select current_database()").getFirst();
-    String read = writer.get("database.dbname", own);
-    return read.equals(own) || read.contains("${")
-        ? List.of()
-        : List.of(
-            Objection.unlisted(
-                "%s reads the database %s, and the login is to %s"
-                    .formatted(writer.subject(), read, own),
-                "correct the url under database"));
-  }
-
   List<Objection> of(TableName table, String topic, List<ConnectorSettings> writers)
       throws SQLException {
     String quoted = table.quoted(POSTGRESQL);

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import io.freshet.model.Gap;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
+import io.freshet.sources.capture.SameDatabase;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,6 +69,8 @@ final class Passes implements Pass.Listener {
               subject.login().connect(subject.activity().secrets(), QUERY_PATIENCE);
           Feed feed = subject.feeds().get()) {
         List<Feed.Captured> tables = feed.tables(connection);
+        new SameDatabase(subject.login(), subject.activity().secrets(), connection)
+            .require(tables.stream().map(Feed.Captured::connector).distinct().toList());
         migrations.look(
             connection, tables.stream().map(Feed.Captured::table).toList(), feed.columns());
         Pass pass = new Pass(subject, connection, feed, tables, this, repeated);

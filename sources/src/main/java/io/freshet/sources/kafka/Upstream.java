@@ -12,6 +12,7 @@ import io.freshet.sources.capture.CaptureCheck;
 import io.freshet.sources.capture.ConnectorSettings;
 import io.freshet.sources.capture.LossySettings;
 import io.freshet.sources.capture.Objection;
+import io.freshet.sources.capture.SameDatabase;
 import io.freshet.sources.capture.SourceTables;
 import io.freshet.sources.capture.UsedColumns;
 import io.freshet.sources.sql.Database;
@@ -277,7 +278,7 @@ public final class Upstream {
       return List.of();
     }
     try (Connection connection = login.connect(secrets, PATIENCE)) {
-      return check.ofDatabase(connection, writers);
+      return check.ofDatabase(connection, new SameDatabase(login, secrets, connection), writers);
     }
   }
 

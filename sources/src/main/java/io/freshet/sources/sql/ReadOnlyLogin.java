@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import org.mariadb.jdbc.Configuration;
@@ -26,13 +27,33 @@ public final class ReadOnlyLogin {
   private static final Duration GRACE = Duration.ofMillis(250);
 
   private final Address address;
+  private final List<String> sameDatabase;
 
   /**
    * @throws InvalidInputException naming the cause and the place
    */
   public ReadOnlyLogin(Setting block) {
-    block.allowOnly("url", "user", "password", "compare_hiding_seconds", "compare_all_seconds");
+    block.allowOnly(
+        "url",
+        "user",
+        "password",
+        "same_database",
+        "compare_hiding_seconds",
+        "compare_all_seconds");
     address = new Address(block.get("url"), block, SCHEME, SHAPE);
+    Setting same = block.get("same_database");
+    sameDatabase = same.isGiven() ? same.values().stream().map(Setting::text).toList() : List.of();
+  }
+
+  /** The part of the URL that names its servers, with commas between them. */
+  public String servers(Secrets secrets) {
+    String place = address.expand(secrets).place();
+    return place.substring(0, place.indexOf('/'));
+  }
+
+  /** The addresses of which the operator has stated that they lead to one database. */
+  public List<String> sameDatabase() {
+    return sameDatabase;
   }
 
   /**

@@ -79,8 +79,8 @@ final class CapturedMySql implements CapturedDatabase {
     return new CapturedMySql("ON");
   }
 
-  @Override
-  public CapturedDatabase promoteReplica() throws IOException {
+  /** Returns once the replica has all that this server has. */
+  CapturedMySql startReplica() throws IOException {
     CapturedMySql replica = withGtids();
     String follow =
         isMariaDb
@@ -94,6 +94,12 @@ final class CapturedMySql implements CapturedDatabase {
         .atMost(Duration.ofMinutes(2))
         .ignoreExceptions()
         .untilAsserted(() -> replica.execute("select * from last_of_" + port));
+    return replica;
+  }
+
+  @Override
+  public CapturedDatabase promoteReplica() throws IOException {
+    CapturedMySql replica = startReplica();
     close();
     replica.execute("stop replica");
     return replica;

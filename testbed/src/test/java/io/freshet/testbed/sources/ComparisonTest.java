@@ -461,7 +461,10 @@ class ComparisonTest {
     try (Shop shop = new Shop("mysql");
         Relay wire = new Relay(URI.create(shop.database.url()).getPort())) {
       shop.capture(Map.of("database.port", Integer.toString(wire.port())));
-      Rig rig = shop.startCompared("");
+      Rig rig =
+          shop.startCompared(
+              ", same_database: ['localhost:%d', 'localhost:%d']"
+                  .formatted(wire.port(), URI.create(shop.database.url()).getPort()));
       shop.run("update VIDEOS set title = 'streamed' where id = 'v0'");
       rig.expect("v0", "videos", "{'title':'streamed'}");
       wire.pause();
@@ -487,6 +490,34 @@ class ComparisonTest {
       assertThat(served)
           .doesNotContain("v3 {'title':'first'}", "v4 {'title':'first'}", "v10 {'title':'first'}");
       assertThat(rig.shown("v3", "videos")).isEqualTo("{'title':'second'}");
+    }
+  }
+
+  @Test
+  void loginToACopyThatHasLoggedMoreReplacesNoRow() throws Exception {
+    try (Shop shop = new Shop("mysql").busy();
+        CapturedMySql copy = CapturedMySql.withGtids()) {
+      copy.execute(
+          shop.named(
+                  """
+                  create table VIDEOS (id varchar(20) primary key, title text);
+                  create table VERDICTS (id varchar(20) primary key, state text);
+                  insert into VIDEOS values ('v0', 'test'), ('v11', 'deleted long ago');
+                  """)
+              + (copy.isMariaDb ? "set gtid_seq_no = 1000000000;" : "")
+              + "create table later (id int)");
+      Rig rig = shop.rig("database: {url: '" + copy.url() + "'}").start();
+
+      Rig.eventually(() ->
+          assertThat(rig.sources.audits().join())
+              .hasSize(2)
+              .allMatch(audit -> audit.passes() > 0 || audit.problem() != null));
+      assertThat(rig.applied)
+          .noneMatch(
+              change -> change instanceof Change.Correct || change instanceof Change.Withdraw);
+      assertThat(rig.sources.audits().join())
+          .allSatisfy(audit -> assertThat(audit.problem()).contains("not known to be the same"));
+      assertThat(rig.gaps()).isNotEmpty();
     }
   }
 
