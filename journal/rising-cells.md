@@ -37,7 +37,7 @@ A value enters the set when it leaves its cell, whichever rule ends it, and a wr
 
 One function turns the set into what *binds* the present item: some fields, and whether a value is still unread. It is stored with the set, so that links and records need no large value to find it.
 
-- Nothing binds once the group has a whole value of its own.
+- Nothing binds once the group has a whole value of its own. A value that [leaves a field out](bugs/partial-event-passes-late-expiry-of-deleted-item.md) passes and ends nothing in that field.
 - Otherwise each time and link comes from the newest write that has one. A child's link binds while the item's own list names no parent.
 - An announcement or a hold that nothing has passed hides the item. Where a lookup or a dead letter can pay it, it also shows as the cell's debt.
 

@@ -110,7 +110,7 @@ public final class RecordBuilder {
                     cell.precedence(),
                     times,
                     marks));
-      } else if (cell.isWithdrawn() && !times.equals(Fields.EMPTY)) {
+      } else if (!times.equals(Fields.EMPTY)) {
         served =
             served.with(
                 cell.withFields(FieldEdits.patch(times, cell.valueOrEmpty(_ -> Fields.EMPTY))));

@@ -93,9 +93,14 @@ public record Cell(
     return version != null && marks.given() != null ? marks.given() : version;
   }
 
+  /** The highest version of the value, or of the floor, that has stated this field. */
+  public @Nullable Version lastStated(int field) {
+    return marks.lastStated().getOrDefault(field, statedVersion());
+  }
+
   /** Whether every version that is known above this one has left out some field that can hide. */
   public boolean hasOnlyOmissionsAfter(Version earlier) {
-    Version stored = sourceVersion();
+    Version stored = statedVersion();
     return stored != null
         && stored.isAfter(earlier)
         && marks.lastStated().values().stream().anyMatch(earlier::isAfter);

@@ -1,6 +1,7 @@
 package io.freshet.model;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The highest writes of a group that its cell does not hold: those of the id's ended items, and
  * those that a 404 has passed. They are kept for a time of {@code serve} or a link to a ban, which
- * binds the present item until that has a value of its own.
+ * binds the present item until a value of its own states that field.
  *
  * @param writes none of them passes another, and the one that binds first comes first
  * @param binding the times and links that bind the present item. A link has one name, even among
@@ -42,7 +43,8 @@ public record EarlierWrites(List<Write> writes, Fields binding, boolean isUnread
    * @param life null unless a source has named it
    * @param key the child's, or only a hash of that if it has no fields; or {@link #WHOLE}
    * @param fields the value's times and links. A link is {@link Fields.Marker#CLEAR} once its
-   *     parent was found to be harmless
+   *     parent was found to be harmless. A field that can hide is {@link Fields.Marker#KEEP} if the
+   *     write says nothing of it
    */
   public record Write(Kind kind, @Nullable Life life, Version version, String key, Fields fields) {
     /** A write of the whole group that has no fields. */
@@ -60,6 +62,20 @@ public record EarlierWrites(List<Write> writes, Fields binding, boolean isUnread
 
     public boolean isDebt() {
       return kind == Kind.ANNOUNCEMENT || kind == Kind.HOLD || kind == Kind.DOUBT;
+    }
+
+    public boolean states(int field) {
+      return fields.get(field) != Fields.Marker.KEEP;
+    }
+
+    /** The ids of the fields that it does not {@linkplain #states state}, in a new set. */
+    public BitSet unstated() {
+      BitSet unstated = new BitSet();
+      @Nullable Object[] values = fields.toArray(0);
+      for (int field = 0; field < values.length; field++) {
+        unstated.set(field, values[field] == Fields.Marker.KEEP);
+      }
+      return unstated;
     }
 
     public boolean isWholeValue() {

@@ -53,7 +53,7 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
       if (value != null) {
         String fieldName = fields.getOrDefault(id, "");
         FieldSpec field = group.field(fieldName);
-        if (field == null || !(value == Fields.Marker.CLEAR || fits(field, value))) {
+        if (field == null || !(value instanceof Fields.Marker || fits(field, value))) {
           throw new InvalidInputException(
               "group %s has no field %s of the saved type".formatted(name, Names.quote(fieldName)));
         }

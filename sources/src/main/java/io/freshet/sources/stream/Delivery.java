@@ -60,7 +60,10 @@ final class Delivery {
         debt.forEach(
             owing -> (liftsUnstated(result) ? withHolds : withheld).add(event.placed(owing)));
       }
-      if (result.outcome() == Outcome.SUPERSEDED && event.inStream() != null) {
+      // A tombstone keeps what can hide, so an event that it has refused may still be news.
+      boolean hasLost =
+          result.outcome() == Outcome.SUPERSEDED || result.outcome() == Outcome.DELETED;
+      if (hasLost && event.inStream() != null) {
         rejections.computeIfPresent(event, (_, unfit) -> unfit.as(Rejection.Kind.NOT_HIGHER));
       }
       Rejection rejection = judge(context, entry, result);

@@ -26,24 +26,35 @@ record Binding(Configuration configuration, GroupSpec group) {
    * @param own the values that the cell holds
    */
   EarlierWrites of(List<Write> writes, List<Write> own) {
-    boolean hasWholeValue = !own.isEmpty() && !group.many();
-    @Nullable Object[] values = hasWholeValue ? new Object[0] : firstOfEach(writes).toArray(0);
+    @Nullable Object[] values = firstOfEach(writes).toArray(0);
     Fields named = firstOfEach(own);
     for (int field = 0; field < values.length; field++) {
-      if (values[field] == Fields.Marker.CLEAR || named.get(field) != null) {
+      boolean isOwn = group.many() ? named.get(field) != null : states(own, field);
+      if (values[field] == Fields.Marker.CLEAR || isOwn) {
         values[field] = null;
       }
     }
     boolean isUnread =
-        own.isEmpty() && writes.stream().anyMatch(write -> write.isDebt() && hides(write, writes));
+        !statesAll(own)
+            && writes.stream().anyMatch(write -> write.isDebt() && hides(write, writes));
     return new EarlierWrites(writes, Fields.of(values), isUnread);
+  }
+
+  /** Whether a cell has a value, and that has left out no field that can hide. */
+  static boolean statesAll(List<Write> own) {
+    return !own.isEmpty() && own.getFirst().unstated().isEmpty();
+  }
+
+  private static boolean states(List<Write> own, int field) {
+    return own.stream().anyMatch(write -> write.states(field));
   }
 
   /** Each field, as the first write that has it gives it. */
   static Fields firstOfEach(List<Write> writes) {
     List<@Nullable Object> first = new ArrayList<>();
     for (Write write : writes) {
-      @Nullable Object[] values = write.fields().toArray(0);
+      @Nullable Object[] values =
+          FieldEdits.without(write.fields(), write.unstated()::get).toArray(0);
       for (int field = 0; field < values.length; field++) {
         if (field == first.size()) {
           first.add(values[field]);
@@ -67,7 +78,7 @@ record Binding(Configuration configuration, GroupSpec group) {
     for (Write write : writes) {
       @Nullable Object[] values = write.fields().toArray(0);
       for (int field = 0; field < values.length; field++) {
-        if (values[field] != null && settled.add(field)) {
+        if (values[field] != null && write.states(field) && settled.add(field)) {
           values[field] = Fields.Marker.CLEAR;
         }
       }

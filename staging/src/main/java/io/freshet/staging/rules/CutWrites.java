@@ -4,6 +4,7 @@ import static io.freshet.model.EarlierWrites.WHOLE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Change.Children.Extent;
@@ -19,8 +20,11 @@ import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +48,11 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
         // A field that it leaves unchanged is not known while an older version is unread.
         yield earlier.isUnread() && Arrays.asList(fields.toArray(0)).contains(Fields.Marker.KEEP)
             ? List.of()
-            : List.of(value(life, value.version(), FieldEdits.amend(earlier.binding(), fields)));
+            : List.of(
+                value(
+                    life,
+                    value.version(),
+                    omitting(step.unstated(), FieldEdits.amend(earlier.binding(), fields))));
       }
       case Change.Announce announce ->
           List.of(new Write(Kind.ANNOUNCEMENT, life, announce.version()));
@@ -73,12 +81,38 @@ record CutWrites(Step step, GroupSpec group, Set<Integer> kept) {
     }
     Version version = requireNonNull(cell.sourceVersion());
     if (!group.many()) {
-      return List.of(cell.marks().gone() ? removal(life, version) : valueIn(cell, life, version));
+      return cell.marks().gone() ? List.of(removal(life, version)) : statementsIn(cell, life);
     }
     Fields list = cell.valueOrEmpty(step.largeValues());
     ChildList.Header header = new ChildList.Cursor(list).header();
     boolean isComplete = header.ties() != ChildList.Ties.NONE;
     return children(life, ChildList.read(list), isComplete ? header.floor() : null);
+  }
+
+  /** The value, and then each older one that was the last to state one of its fields. */
+  private List<Write> statementsIn(Cell cell, @Nullable Life life) {
+    Write value = valueIn(cell, life, requireNonNull(cell.sourceVersion()));
+    Map<Integer, Version> lastStated = cell.marks().lastStated();
+    return Stream.concat(
+            Stream.of(value.version()),
+            lastStated.values().stream().filter(version -> version.isAfter(Version.of(0))))
+        .distinct()
+        .map(version -> {
+          Set<Integer> unstated = Maps.filterValues(lastStated, version::isAfter).keySet();
+          Fields stated =
+              FieldEdits.without(value.fields(), id -> !version.equals(cell.lastStated(id)));
+          return value(life, version, omitting(unstated, stated));
+        })
+        .toList();
+  }
+
+  private static Fields omitting(Set<Integer> unstated, Fields fields) {
+    if (unstated.isEmpty()) {
+      return fields;
+    }
+    @Nullable Object[] values = fields.toArray(Collections.max(unstated) + 1);
+    unstated.forEach(field -> values[field] = Fields.Marker.KEEP);
+    return Fields.of(values);
   }
 
   /** As it is stored, since a rollback may bring back a field that is no longer configured. */

@@ -18,11 +18,13 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The order of a group's {@link EarlierWrites}. Of any writes it keeps those that no other passes,
- * so the result is the same in every order and after any repeat.
+ * so the result is the same in every order and after any repeat. A value passes another write only
+ * in the fields that it states.
  *
  * @param readsEveryVersion whether a 404 says nothing of the versions that were announced before it
  */
@@ -62,9 +64,10 @@ record EarlierOrder(boolean readsEveryVersion) {
     List<Write> kept = new ArrayList<>();
     Passing passing = new Passing();
     for (Write write : writes.stream().sorted(NEWEST_FIRST).toList()) {
-      if (!passing.passes(write)) {
+      Write left = passing.rest(write);
+      if (left != null) {
         passing.add(write);
-        kept.add(anonymous(write));
+        kept.add(anonymous(left));
       }
     }
     kept.sort(BINDING_FIRST);
@@ -75,7 +78,7 @@ record EarlierOrder(boolean readsEveryVersion) {
   List<Write> unpassed(List<Write> writes, List<Write> others) {
     Passing passing = new Passing();
     others.forEach(passing::add);
-    return writes.stream().filter(write -> !passing.passes(write)).toList();
+    return writes.stream().flatMap(write -> Stream.ofNullable(passing.rest(write))).toList();
   }
 
   /** A child without a link needs no place among the others, so only a hash of its key is kept. */
@@ -148,24 +151,43 @@ record EarlierOrder(boolean readsEveryVersion) {
     void add(Write write) {
       byKey.computeIfAbsent(hashOf(write), _ -> new ArrayList<>(1)).add(write);
       Life life = write.life();
-      if (write.kind() == Kind.VALUE && life != null && life.isAfter(lastWritten)) {
+      if (write.kind() == Kind.VALUE
+          && life != null
+          && life.isAfter(lastWritten)
+          && write.unstated().isEmpty()) {
         lastWritten = life;
       }
     }
 
-    boolean passes(Write write) {
+    /** The write without the fields in which it is passed; null if it is passed in all. */
+    @Nullable Write rest(Write write) {
       // Once a later life has a value, its source can no longer give an earlier life's.
       boolean isOutlived =
           write.kind() != Kind.VALUE
               && write.life() != null
               && lastWritten != null
               && lastWritten.isAfter(write.life());
-      return isOutlived || passes(EarlierWrites.WHOLE, write) || passes(hashOf(write), write);
-    }
-
-    private boolean passes(String key, Write write) {
-      return byKey.getOrDefault(key, List.of()).stream()
-          .anyMatch(one -> EarlierOrder.this.passes(one, write));
+      if (isOutlived) {
+        return null;
+      }
+      BitSet open = null;
+      for (String key : List.of(EarlierWrites.WHOLE, hashOf(write))) {
+        for (Write one : byKey.getOrDefault(key, List.of())) {
+          if (passes(one, write)) {
+            BitSet unstated = compare(one, write) == 0 ? new BitSet() : one.unstated();
+            unstated.and(open == null ? unstated : open);
+            open = unstated;
+          }
+        }
+      }
+      if (open == null) {
+        return write;
+      }
+      BitSet left = open;
+      left.andNot(write.unstated());
+      return left.isEmpty()
+          ? null
+          : write.with(FieldEdits.without(write.fields(), id -> write.states(id) && !left.get(id)));
     }
   }
 }

@@ -16,8 +16,10 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.VersionJson;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,10 @@ public record EndedLives(Step step, Cell cell, @Nullable Life written) {
       return decision;
     }
     Life life = isSince06 ? cell.namedLife() : cell.life();
-    Version version = lastValue != null ? lastValue : requireNonNull(cell.sourceVersion());
+    Version version =
+        lastValue != null
+            ? lastValue
+            : requireNonNull(lastVerdict(step, cell, cell.sourceVersion()));
     List<LastWrite> left =
         isSince06 && step.groupOf(cell).many()
             ? new EndedChildren(step, cell, life).unpassed(cell.marks().lineage().ended())
@@ -62,7 +67,7 @@ public record EndedLives(Step step, Cell cell, @Nullable Life written) {
 
   /** The cell's marks, with its own last write among those of the ended lives. */
   Marks setAside(Life next) {
-    Version version = stated();
+    Version version = lastVerdict(step, cell, stated());
     return written == null || !next.isAfter(written) || version == null || !remembers()
         ? cell.marks()
         : step.groupOf(cell).many()
@@ -106,10 +111,20 @@ public record EndedLives(Step step, Cell cell, @Nullable Life written) {
     if (ended().stream().anyMatch(other -> other.passes(write))) {
       return isOlder || isOver || write.hides() ? lost : null;
     }
-    if (!isOlder && !isOver) {
+    Version stated = lastVerdict(step, cell, stated());
+    // The floor of a value that left the verdict out has no value into which a late one could go.
+    boolean isBelowFloor =
+        cell.version() == null
+            && life.equals(written)
+            && cell.hasOnlyOmissionsAfter(write.version())
+            && write.version().isAfter(stated);
+    if (!isOlder && !isOver && !isBelowFloor) {
       return null;
     }
-    Version stated = stated();
+    if (!write.hides()
+        && !Collections.disjoint(step.unstated(), step.groupOf(cell).hideWhen().keySet())) {
+      return lost;
+    }
     if (isOlder && stated != null && stated.isAfter(write.version())) {
       return lost;
     }
@@ -152,6 +167,25 @@ public record EndedLives(Step step, Cell cell, @Nullable Life written) {
 
   private static List<LastWrite> takedownsIn(List<LastWrite> writes) {
     return writes.stream().filter(LastWrite::hides).toList();
+  }
+
+  /**
+   * The version at which the cell counts among the last writes: that of its takedown, or else the
+   * one up to which every field of {@code hide_when} has been stated.
+   *
+   * @param whole the answer for a value that has left nothing out
+   */
+  private static @Nullable Version lastVerdict(Step step, Cell cell, @Nullable Version whole) {
+    if (whole == null || cell.marks().lastStated().isEmpty()) {
+      return whole;
+    }
+    Stream<Version> stated =
+        step.groupOf(cell).hideWhen().keySet().stream()
+            .map(field -> cell.marks().lastStated().getOrDefault(field, whole));
+    return (new Lives(step).hides(cell)
+            ? stated.max(Version::compareTo)
+            : stated.min(Version::compareTo))
+        .orElse(whole);
   }
 
   /** A floor may carry the stamp of a hold, which is no part of what the source said. */

@@ -1,7 +1,6 @@
 package io.freshet.staging.rules;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -28,27 +27,20 @@ import org.jspecify.annotations.Nullable;
 final class LateStatements {
   private LateStatements() {}
 
-  /** The decision, with the mark in the cell whose value it has just replaced. */
-  static Decision marking(Cell before, Unstated unstated, Decision decision) {
-    Row row = requireNonNull(decision.row());
-    Cell after = row.cell(before.group());
-    Version earlier = requireNonNullElse(before.statedVersion(), Version.of(0));
-    Map<Integer, Version> lastStated = new HashMap<>();
-    for (int field : unstated.fields()) {
-      // A new life may start its versions again.
-      Version last = before.marks().lastStated().getOrDefault(field, earlier);
-      lastStated.put(field, last.isAfter(after.sourceVersion()) ? Version.of(0) : last);
+  /** The marks of the step's value, which takes the cell's place at this version. */
+  static Marks marking(Step step, Cell before, Version version, Marks marks) {
+    if (step.unstated().isEmpty()) {
+      return marks;
     }
-    Cell marked = after.withMarks(after.marks().withLastStated(lastStated));
-    return new Decision(
-        decision.outcome(),
-        decision.version(),
-        row.with(marked),
-        decision.touched().stream()
-            .map(one -> one.group() == marked.group() ? marked : one)
-            .toList(),
-        decision.current(),
-        decision.reason());
+    // Earlier writes speak for themselves, and a floor does not add to them.
+    boolean knowsNothing = before.version() == null && !before.marks().earlier().isEmpty();
+    Map<Integer, Version> lastStated = new HashMap<>();
+    for (int field : step.unstated()) {
+      Version last = knowsNothing ? null : before.lastStated(field);
+      // A new life may start its versions again.
+      lastStated.put(field, last == null || last.isAfter(version) ? Version.of(0) : last);
+    }
+    return marks.withLastStated(lastStated);
   }
 
   /** A resend of the stored event with what late takedowns have added, so that it is a copy. */
@@ -86,7 +78,8 @@ final class LateStatements {
       return lost;
     }
     try {
-      Decision taken = taking(step, change, late, row, lost);
+      Decision taken =
+          EndedLives.afterWrite(step, group.id(), taking(step, change, late, row, lost));
       // A tombstone answers in the same way, whatever it keeps for the next item.
       return lost.outcome() == Outcome.DELETED && taken.row() != null
           ? step.changed(Outcome.DELETED, requireNonNull(lost.version()), taken.row())
@@ -111,6 +104,7 @@ final class LateStatements {
     for (int field : cell.marks().lastStated().keySet()) {
       if (field < values.length
           && version.isAfter(group.counted(requireNonNull(lastStated.get(field))))
+          && !isPassedByEarlierWrite(step, change, field, version)
           && (unstated == null || !unstated.fields().contains(field))
           && sent.get(field) != Fields.Marker.KEEP) {
         lastStated.put(field, version);
@@ -130,6 +124,16 @@ final class LateStatements {
     }
     Cell changed = source.valued(stored, merged, cell.owed(), cell.bulk(), 0, marks);
     return Dependents.all(step, change, now.store(changed));
+  }
+
+  private static boolean isPassedByEarlierWrite(
+      Step step, Change late, int field, Version version) {
+    return step.row().cell(late.group()).marks().earlier().writes().stream()
+        .anyMatch(write ->
+            write.isWholeValue()
+                && write.states(field)
+                && (late.life() == null || late.life().equals(write.life()))
+                && write.version().isAfter(version));
   }
 
   /** A time may hide later, and nothing says yet where a link or an input leads. */

@@ -16,7 +16,6 @@ import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +40,19 @@ final class Omissions {
     return change.stated() instanceof Change.Valued value && value.fields().unstated() != null;
   }
 
-  static Decision decide(Step step, Change change, Function<Change, Decision> rules) {
+  static Decision decide(Step step, Change change) {
     Change.Valued value = (Change.Valued) change.stated();
     Unstated unstated = requireNonNull(value.fields().unstated());
-    Decision decision =
-        rules.apply(change.around(with(value, LateStatements.asStored(step, value, unstated))));
     GroupSpec group = step.configuration().group(change.group());
+    // A database's log brings no change after a later one.
+    boolean mayHaveOvertaken =
+        group != null
+            && !isReply(group, value)
+            && !(change.lifeless() instanceof Change.Placed placed && placed.log() != null);
+    Decision decision =
+        new WriteRules(mayHaveOvertaken ? step.omitting(unstated.fields()) : step)
+            .decideAsStated(
+                change.around(with(value, LateStatements.asStored(step, value, unstated))));
     Row after = decision.row();
     if (group == null || after == null) {
       return decision;
@@ -58,18 +64,7 @@ final class Omissions {
       return decision;
     }
     String refusal = omissions.refusal(change, value, unstated, cell);
-    if (refusal != null) {
-      return Decision.invalid(refusal);
-    }
-    // A database's log brings no change after a later one.
-    boolean mayHaveOvertaken =
-        !omissions.isReply(value)
-            && !(change.lifeless() instanceof Change.Placed placed && placed.log() != null)
-            && cell.hasRow()
-            && !Objects.equals(cell.version(), omissions.before.version());
-    return mayHaveOvertaken
-        ? LateStatements.marking(omissions.before, unstated, decision)
-        : decision;
+    return refusal == null ? decision : Decision.invalid(refusal);
   }
 
   private @Nullable String refusal(
@@ -83,7 +78,8 @@ final class Omissions {
             .filter(field -> unstated.fields().contains(field.id()))
             .filter(field ->
                 passesUnread
-                    || (endsEarlierTakedown(after) && group.hideWhen().containsKey(field.id()))
+                    || (before.marks().lineage().hasTakedown()
+                        && group.hideWhen().containsKey(field.id()))
                     || lifts(field.id(), value.fields(), unstated.readAtMillis()))
             .map(FieldSpec::name)
             .toList();
@@ -104,12 +100,7 @@ final class Omissions {
   }
 
   private boolean changesWhatIsInherited(Cell after) {
-    return endsEarlierTakedown(after)
-        || !before.marks().earlier().binding().equals(after.marks().earlier().binding());
-  }
-
-  private boolean endsEarlierTakedown(Cell after) {
-    return before.marks().lineage().hasTakedown() && !after.marks().lineage().hasTakedown();
+    return !before.marks().earlier().binding().equals(after.marks().earlier().binding());
   }
 
   /** The owner's value ends with its item, so the next item's lifts nothing. */
@@ -120,7 +111,7 @@ final class Omissions {
   }
 
   /** A reply is the source's whole present state, so no earlier version adds to it. */
-  private boolean isReply(Change.Valued value) {
+  private static boolean isReply(GroupSpec group, Change.Valued value) {
     return group.derive() != null
         || value instanceof Change.Fetched
         || value instanceof Change.Found;
@@ -129,7 +120,7 @@ final class Omissions {
   /** A replay is sent only after its item's earlier letters. */
   private boolean passesAnUnreadVersion(Change change, Change.Valued value) {
     return before.owed() != null
-        && !isReply(value)
+        && !isReply(group, value)
         && !(change.unplaced() instanceof Change.Replay)
         && !before.owed().equals(value.version())
         && !Holds.holdsOnlyWhatWasRead(before);

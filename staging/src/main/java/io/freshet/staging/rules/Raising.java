@@ -68,7 +68,7 @@ final class Raising {
     boolean isNewValue =
         !Objects.equals(before.version(), after.version())
             && !(change != null && change.unplaced() instanceof Change.Release);
-    if (isNewValue && !own.isEmpty() && !group.many()) {
+    if (isNewValue && !group.many() && Binding.statesAll(own)) {
       // A whole value is above all that came before it, even if a correction has lowered it.
       Cell whole = change == null ? after : withUnstatedFields(change.stated(), writes);
       List<Write> unread =
@@ -134,7 +134,9 @@ final class Raising {
       left.addAll(Binding.withoutHarmlessLinks(values, Hiding.boundsAndLinks(step, group)));
     } else if (after.isWithdrawn()) {
       // The cell keeps what hides, but no longer at the version that its source gave.
-      cut.valuesIn(own, lifeBefore).forEach(value -> left.add(value.with(Fields.EMPTY)));
+      cut.valuesIn(own, lifeBefore)
+          .forEach(
+              value -> left.add(value.with(FieldEdits.without(value.fields(), value::states))));
     }
     if (after.latest() == null || startsAgain) {
       left.addAll(cut.debtsIn(own, lifeBefore));

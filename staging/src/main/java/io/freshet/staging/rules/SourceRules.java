@@ -147,12 +147,16 @@ public record SourceRules(Step step, Cell cell) {
   /** Stores a value, whatever the cell holds. A higher debt stays. */
   Decision replace(Version version, Fields fields) {
     return step.store(
-        valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(fields)));
+        valued(version, fields, debtAbove(version), step.bulk(), 0, marksFor(version, fields)));
   }
 
   @Nullable Version debtAbove(@Nullable Version version) {
     Version owed = cell.owed();
     return owed != null && owed.isAfter(version) ? owed : null;
+  }
+
+  private Marks marksFor(Version version, Fields fields) {
+    return LateStatements.marking(step, cell, version, marksFor(fields));
   }
 
   private Marks marksFor(Fields fields) {
@@ -357,7 +361,8 @@ public record SourceRules(Step step, Cell cell) {
     Version streamed = step.bulk() ? highestStreamed() : null;
     Version owed = streamed != null && streamed.isAfter(version) ? streamed : null;
     Marks marks =
-        marksFor(correct.fields()).withReplaced(new Corrections(step, cell).replacedBy(version));
+        marksFor(version, correct.fields())
+            .withReplaced(new Corrections(step, cell).replacedBy(version));
     if (mendsALoggedRow(version)) {
       marks = marks.withCorrectedAt(cell.marks().rowAt());
     }

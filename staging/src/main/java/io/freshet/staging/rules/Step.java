@@ -21,6 +21,7 @@ import io.freshet.model.json.FieldsReader;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param place that of the change's event; null if it has none
  * @param byTable whether its sender had a PostgreSQL source fill the group, as this shard may no
  *     longer have
+ * @param unstated the ids of the fields that can hide, and of which the change says nothing
  */
 public record Step(
     Configuration configuration,
@@ -47,7 +49,8 @@ public record Step(
     Edition edition,
     @Nullable KnownFields sender,
     Change.@Nullable Place place,
-    boolean byTable) {
+    boolean byTable,
+    Set<Integer> unstated) {
 
   Step(
       Configuration configuration,
@@ -57,7 +60,18 @@ public record Step(
       long sequence,
       Edition edition,
       @Nullable KnownFields sender) {
-    this(configuration, row, largeValues, bulk, bulk, sequence, edition, sender, null, false);
+    this(
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        bulk,
+        sequence,
+        edition,
+        sender,
+        null,
+        false,
+        Set.of());
   }
 
   /** The same step, on a row that it has begun to change. */
@@ -72,32 +86,98 @@ public record Step(
         edition,
         sender,
         place,
-        byTable);
+        byTable,
+        unstated);
   }
 
   Step under(Configuration other) {
     return new Step(
-        other, row, largeValues, bulk, bulkWork, sequence, edition, sender, place, byTable);
+        other,
+        row,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        sender,
+        place,
+        byTable,
+        unstated);
   }
 
   Step sentWith(@Nullable KnownFields known) {
     return new Step(
-        configuration, row, largeValues, bulk, bulkWork, sequence, edition, known, place, byTable);
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        known,
+        place,
+        byTable,
+        unstated);
+  }
+
+  Step omitting(Set<Integer> fields) {
+    return new Step(
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        sender,
+        place,
+        byTable,
+        fields);
   }
 
   Step fromTable() {
     return new Step(
-        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, place, true);
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        sender,
+        place,
+        true,
+        unstated);
   }
 
   Step at(Change.Place event) {
     return new Step(
-        configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, event, byTable);
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        bulkWork,
+        sequence,
+        edition,
+        sender,
+        event,
+        byTable,
+        unstated);
   }
 
   public Step asBulkWork(boolean is) {
     return new Step(
-        configuration, row, largeValues, bulk, is, sequence, edition, sender, place, byTable);
+        configuration,
+        row,
+        largeValues,
+        bulk,
+        is,
+        sequence,
+        edition,
+        sender,
+        place,
+        byTable,
+        unstated);
   }
 
   boolean keepsMarks() {

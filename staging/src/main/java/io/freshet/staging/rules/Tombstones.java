@@ -205,7 +205,7 @@ public record Tombstones(Step step) {
     Marks floor = cell.marks().lasting().withVersions(source, cell.highestShown());
     if (cell.group() != step.configuration().owner()) {
       // It tells a row that was inserted again, with lower versions, from the old item's.
-      floor = floor.withValueAt(cell.marks().valueAt());
+      floor = floor.withValueAt(cell.marks().valueAt()).withLastStated(cell.marks().lastStated());
     }
     if (cell.marks().fetched() && cell.group() != step.configuration().owner()) {
       floor = floor.withFetched(true).withStreamed(cell.marks().streamed(), false);

@@ -103,15 +103,13 @@ public final class WriteRules {
   /** Decides a change that is not a known resend of a (writer, seq). */
   public Decision decide(Change change) {
     Decision decision =
-        Omissions.areIn(change)
-            ? Omissions.decide(step, change, this::decideAsStated)
-            : decideAsStated(change);
+        Omissions.areIn(change) ? Omissions.decide(step, change) : decideAsStated(change);
     return decision.outcome() == Outcome.SUPERSEDED || decision.outcome() == Outcome.DELETED
         ? LateStatements.after(step, change, decision)
         : decision;
   }
 
-  private Decision decideAsStated(Change change) {
+  Decision decideAsStated(Change change) {
     if (!step.edition().isSince07()) {
       return new RulesUpTo06(step).decide(change);
     }

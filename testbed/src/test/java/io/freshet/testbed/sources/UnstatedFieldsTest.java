@@ -139,6 +139,24 @@ class UnstatedFieldsTest extends KafkaFixture {
   }
 
   @Test
+  void unreadableEventThatMeetsATombstoneHidesTheNextItem() {
+    start("group: verdict");
+    ItemId id = ItemId.of("a");
+    int owner = rig.group("catalog");
+    rig.write(new Change.Put(id, owner, Version.of(1), Fields.EMPTY));
+    event(2, "");
+    settle();
+    rig.write(new Change.Delete(id, owner, Version.of(2)));
+    event(1, "'verdict':'taken_down'");
+    settle();
+    rig.write(new Change.Create(id, owner, Version.of(3), Fields.EMPTY, null));
+    assertThat(rig.isServed("a")).isFalse();
+
+    discard(rig.letters("events").getFirst());
+    assertThat(rig.isServed("a")).isTrue();
+  }
+
+  @Test
   void replayedOmissionsLiftNoTakedownOfAnEarlierLife() {
     start("group: verdict, paths: {life: life}");
     send(0, "a", "{'id':'a','life':1,'version':1,'fields':{'state':'taken_down'}}");
