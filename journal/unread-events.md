@@ -55,7 +55,6 @@ A tester later sent short histories to a real node in every order, with a delete
 
 ## Limits
 
-- An unreadable event that changes a link [leaves its item served](bugs/unreadable-link-change-leaves-item-served.md) if it names its version, and the former parent is harmless.
 - An id's next item [may miss](bugs/partial-event-passes-late-expiry-of-deleted-item.md) a late time, link or takedown of the item before it, if a newer event had left that field out.
 - An event that leaves out the link to a parent which is not banned still drops that link, as it empties any other field. A later ban then misses the item.
 - If a delete is final before the unreadable insert of its transaction arrives through another partition, the item's other groups are gone.

@@ -1,9 +1,9 @@
 # unreadable-link-change-leaves-item-served
 
-Status: open
+Status: fixed
 Rank: 2
 
-If an event that moves an item to a banned parent is a dead letter, the item stays in searches until the letter is replayed.
+If an event that moved an item to a banned parent was a dead letter, the item stayed in searches until the letter was replayed.
 
 ## Who found it, and how it showed
 
@@ -13,14 +13,19 @@ A tester, a model that wrote none of the code, sent a Kafka event with a new lin
 
 While the group with the link owes a version, the former parent decides whether the item is hidden. That keeps an item from vanishing at each announcement, and the manual says so. A dead letter that names its version makes the same debt, but nothing pays it soon.
 
+The same held for a group with `hide_when` and `serve_stale`, on an item or on a parent.
+
 ## The fix
 
-None has been tried. Such a letter could take a hold, as one without a version does.
+A letter takes a hold wherever a mere debt would leave the verdict to the stored value, unless the group has a lookup that pays the debt. A parent's hold hides its items too.
+A replay that can read only the version puts the hold on that version, and one that finds a higher version stored removes the letter.
+
+Two other ways were weighed. To hide an item whenever such a group is owed would make it vanish at each announcement. A mark on the debt would let a resend of the same version end it, but needs a new format and a new kind of change.
 
 ## The test
 
-`testbed/open-bugs/connectors/unreadable-link-change-leaves-item-served`, which is expected to fail.
+`UnreadLinksTest`.
 
 ## The cost
 
-None yet.
+In those groups, a mended resend at the letter's own version is stored, but is served only once the letter is discarded or a higher version arrives.

@@ -320,8 +320,7 @@ public final class RecordBuilder {
         return "its row of " + group.name() + " may have been truncated";
       }
       if (group != null
-          && group.inputs().isEmpty()
-          && cell.isHeldForAnUnreadEvent()
+          && isHeldForAnUnreadEvent(group, cell)
           && configuration.decidesWhatIsServed(group)) {
         return "a dead letter of %s may be its takedown or its delete".formatted(group.name());
       }
@@ -389,6 +388,13 @@ public final class RecordBuilder {
       }
     }
     return null;
+  }
+
+  /** A linked cell notes the version that its parent owes. */
+  private static boolean isHeldForAnUnreadEvent(GroupSpec group, Cell cell) {
+    return group.link() != null
+        ? Cell.isHoldOfAnUnreadEvent(cell.marks().streamed())
+        : group.inputs().isEmpty() && Cell.isHoldOfAnUnreadEvent(cell.owed());
   }
 
   private static boolean matches(GroupSpec group, Cell cell) {

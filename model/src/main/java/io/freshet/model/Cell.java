@@ -237,7 +237,7 @@ public record Cell(
     return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) == TABLE_IN_DOUBT;
   }
 
-  public boolean isHeldForAnUnreadEvent() {
+  public static boolean isHoldOfAnUnreadEvent(@Nullable Version owed) {
     return owed != null && owed.part(VersionJson.MAX_SOURCE_PARTS) >= UNREAD_EVENT;
   }
 

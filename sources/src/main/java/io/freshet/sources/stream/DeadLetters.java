@@ -8,6 +8,8 @@ import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.support.Activity;
@@ -183,9 +185,32 @@ public final class DeadLetters {
     return letters;
   }
 
-  private static boolean needsRow(Event event, Rejection rejection) {
+  /** Whether it takes a hold to withhold what the event may have replaced or hidden. */
+  boolean needsHold(Rejection rejection) {
+    return rejection.needsHold()
+        || (rejection.id() != null
+            && rejection.kind() == Rejection.Kind.UNUSABLE
+            && debtWouldServeWhatMayBeHidden(rejection.group()));
+  }
+
+  /**
+   * While such a group merely owes a version, its stored value decides whether the item is hidden.
+   * That suits a debt which is paid soon, and only a lookup pays a letter's.
+   */
+  private boolean debtWouldServeWhatMayBeHidden(int groupId) {
+    Configuration configuration = context.configuration();
+    GroupSpec group = configuration.group(groupId);
+    return group != null
+        && configuration.valueCanHide(group)
+        && (group.serveStale() || !configuration.isJudged(group))
+        && !group.many()
+        && group.lookup() == null
+        && context.isSince07();
+  }
+
+  private boolean needsRow(Event event, Rejection rejection) {
     return rejection.kind() != Rejection.Kind.DELETED
-        && (rejection.needsHold()
+        && (needsHold(rejection)
             || rejection.kind() == Rejection.Kind.NOT_HIGHER
             || event.leavesOutValues());
   }
@@ -200,7 +225,7 @@ public final class DeadLetters {
         && !(row.isDeleted() && cell.group() == context.configuration().owner())
         && event.startsAgain(cell, version)) {
       withheld = placeholders.above(cell, null);
-    } else if (rejection.needsHold() || Objects.equals(version, cell.sourceVersion())) {
+    } else if (needsHold(rejection) || Objects.equals(version, cell.sourceVersion())) {
       withheld = placeholders.above(cell, version);
     } else if (version != null && cell.hasOnlyOmissionsAfter(version)) {
       // The event has lost by its version, but may be the last word on a field that can hide.

@@ -407,9 +407,29 @@ record Replay(
       } else if (target != null && rejection != null && rejection.version() != null) {
         Change announcement = new Change.Announce(target.id(), target.group(), rejection.version());
         announcements.add(reading.event().placed(announcement));
+        Version hold = attempt.letter().placeholder();
+        if (hold != null && letters.needsHold(rejection)) {
+          // A higher announcement takes the place of the letter's hold.
+          Cell cell = requireNonNull(rows.get(target)).cell(target.group());
+          Version version = reading.event().versionIn(cell, rejection.version());
+          long stamp = hold.part(Placeholders.STAMP);
+          announcements.add(
+              reading
+                  .event()
+                  .placed(new Change.Withhold(target.id(), target.group(), version, stamp)));
+        }
       }
     }
     var _ = context.writeOrFail(origin, announcements);
+  }
+
+  /** The event's own version, if the letter holds just that one and nothing contests it. */
+  private static @Nullable Version heldVersionOf(Letter letter, @Nullable Rejection rejection) {
+    Version hold = requireNonNull(letter.placeholder());
+    Version own = rejection == null || rejection.needsHold() ? null : rejection.version();
+    return own != null && hold.equals(Holds.stamped(own, hold.part(Placeholders.STAMP)))
+        ? own
+        : null;
   }
 
   private boolean isOvertaken(Attempt attempt, Target target, Row row) {
@@ -425,7 +445,10 @@ record Replay(
         letter.withheld() != null
             ? Version.of(letter.withheld())
             : rejection == null ? null : rejection.version();
-    if (named == null || letter.placeholder() != null) {
+    if (letter.placeholder() != null) {
+      named = heldVersionOf(letter, rejection);
+    }
+    if (named == null) {
       return false;
     }
     LogOrder order = isDeleted ? null : event.orderIn(cell);
