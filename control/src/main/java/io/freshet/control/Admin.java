@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What an operator can ask of the cluster, through any node and from any thread. Futures complete
- * on the loop. They fail with {@link io.freshet.model.InvalidInputException} if the request is
- * refused, and else with {@link io.freshet.runtime.UnavailableException}; repeating one is safe.
+ * What an operator can ask of the cluster and of one of its collections, through any node and from
+ * any thread. Futures complete on the loop. They fail with {@link
+ * io.freshet.model.InvalidInputException} if the request is refused, and else with {@link
+ * io.freshet.runtime.UnavailableException}; repeating one is safe.
  */
 public interface Admin {
   /** What applying this text would do. It changes nothing. */
@@ -53,6 +54,17 @@ public interface Admin {
 
   /** Says whether shards are split as nodes join and items pile up. */
   CompletableFuture<Void> setAutomaticSplits(boolean automatic);
+
+  /**
+   * Makes a collection with its first configuration, which must have been checked. Completes once
+   * every live node has it.
+   *
+   * @param shards how many it begins with
+   */
+  CompletableFuture<Void> create(String name, Configuration first, int shards);
+
+  /** Drops this collection for good. Completes once every live node has stopped serving it. */
+  CompletableFuture<Void> drop();
 
   /** By this node's map, and at once. */
   Upgrade upgrade();

@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Consensus;
@@ -10,51 +11,52 @@ import io.freshet.control.cut.KeeperService;
 import io.freshet.control.cut.QuorumCuts;
 import io.freshet.control.cut.Sealing;
 import io.freshet.control.group.ControlMachine;
-import io.freshet.control.group.ControlServer;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.node.AdminClient;
-import io.freshet.control.node.ControlSeat;
-import io.freshet.control.node.Deputy;
-import io.freshet.control.node.Heartbeats;
-import io.freshet.control.node.LeaderLink;
-import io.freshet.control.node.LocalLayout;
-import io.freshet.control.node.MetadataClient;
-import io.freshet.control.node.Reception;
+import io.freshet.control.node.CollectionLayout;
+import io.freshet.control.node.CopyReports;
+import io.freshet.control.node.PrefixedMetadata;
 import io.freshet.control.node.ShardHost;
 import io.freshet.control.node.WatermarkExchange;
-import io.freshet.control.recovery.Holdings;
-import io.freshet.control.recovery.Promises;
 import io.freshet.control.recovery.Recovery;
+import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.LedShard;
 import io.freshet.control.wire.NodeReport;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.Usage;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
-import java.time.Duration;
+import io.freshet.runtime.scope.Scope;
+import io.micrometer.core.instrument.Tag;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A node's part in the cluster. Make one for each node, and make and use it on the loop. */
+/**
+ * A node's part in the cluster, as one collection sees it. Make one for each node, which is that of
+ * {@code default}, and get the others from {@link #startCollectionsBy}. Make and use them on the
+ * loop.
+ */
 public final class Control {
-  private static final Logger LOG = LoggerFactory.getLogger(Control.class);
-  private static final Duration COMPLAINT_PERIOD = Duration.ofSeconds(10);
-
+  private final Membership node;
+  private final @Nullable Scope scope;
   private final Environment env;
-  private final Consensus consensus;
-  private final LocalLayout local;
-  private final Heartbeats heartbeats;
-  private final ControlSeat seat;
+  private final CollectionLayout local;
+  private final CopyReports reports;
+  private final KeeperService keeper;
   private final QuorumCuts cuts;
   private final WatermarkExchange watermarks;
   private final Metadata metadata;
   private final Admin admin;
-  private final Recovery recovery;
-  private final Holdings holdings;
+  private final List<Supplier<CompletableFuture<?>>> closers = new ArrayList<>();
+  private @Nullable ShardHost<?, ?> shardHost;
   private IntFunction<CompletableFuture<Long>> heads =
       _ -> CompletableFuture.failedFuture(new UnavailableException("staging has not started"));
 
@@ -71,47 +73,28 @@ public final class Control {
       NodeSettings node,
       ClusterSettings cluster,
       Consumer<Configuration> validator) {
-    this.env = env;
-    this.consensus = consensus;
-    local = new LocalLayout(env);
-    Promises promises = new Promises(env, local);
-    KeeperService keeper = new KeeperService(env);
-    watermarks = new WatermarkExchange(env.loop(), local::latest, keeper.incarnation());
-    LeaderLink link = new LeaderLink(env, local, node, watermarks);
-    seat = new ControlSeat(env, consensus, local, link, node, cluster);
-    Deputy deputy = new Deputy(env, local, link);
-    Reception reception = new Reception(env, local, link, seat, deputy);
-    new ControlServer(env, seat, reception, watermarks::answer, cluster, this::head).start();
-    heartbeats =
-        new Heartbeats(
-            env,
-            local,
-            link,
-            deputy,
-            node,
-            cluster.configuration(),
-            keeper::incarnation,
-            consensus);
+    this(new Membership(env, consensus, node, cluster, validator), CollectionId.DEFAULT);
+  }
+
+  Control(Membership node, CollectionId id) {
+    this.node = node;
+    local = node.local.of(id);
+    scope =
+        id.isDefault()
+            ? null
+            : new Scope(
+                node.env, CollectionId.folderOf(id.number()), Tag.of("collection", id.name()));
+    env = scope == null ? node.env : scope.environment();
+    metadata =
+        id.isDefault() ? node.metadata : new PrefixedMetadata(node.metadata, id.metadataPrefix());
+    watermarks =
+        id.isDefault() ? node.watermarks : node.watermarks.open(id.number(), local::latest);
+    reports = node.heartbeats.reportsOf(id);
+    keeper = new KeeperService(env, node.incarnation);
     cuts = new QuorumCuts(env);
     cuts.follow(local.latest().epochs());
     local.onChange(() -> cuts.follow(local.latest().epochs()));
-    metadata = new MetadataClient(env, link);
-    admin = new AdminClient(env, local, link, seat, validator);
-    recovery = new Recovery(env, consensus, local, seat.groups());
-    holdings =
-        new Holdings(
-            env,
-            consensus,
-            local,
-            seat.groups(),
-            promises,
-            () ->
-                NodeReport.newBuilder()
-                    .setSelf(heartbeats.self())
-                    .setIncarnation(keeper.incarnation())
-                    .setIsRecovering(recovery.isRunning())
-                    .setHearsLeader(link.recentLeader() != null)
-                    .setCutMillis(Math.max(cuts.millis(), keeper.millis())));
+    admin = new AdminClient(node.env, node.local, local, node.link, node.seat, node.validator);
     CutClock clock =
         new CutClock(
             env,
@@ -119,9 +102,60 @@ public final class Control {
             cuts,
             local::latest,
             this::hasSchedule,
-            () -> seat.replica() != null && seat.replica().isLeader());
+            () -> node.seat.replica() != null && node.seat.replica().isLeader());
     watermarks.proveTimeBy(clock::currentAsOfNanos);
-    env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);
+    node.add(this);
+  }
+
+  public CollectionId collection() {
+    return local.id();
+  }
+
+  /**
+   * The node as this collection's services must see it: with calls, folders and meters of their
+   * own.
+   */
+  public Environment environment() {
+    return env;
+  }
+
+  /**
+   * Says what starts the services of each collection other than {@code default}: now for those that
+   * exist, and later before this node reports that it knows of a new one.
+   */
+  public void startCollectionsBy(Consumer<Control> starter) {
+    node.startCollectionsBy(starter);
+  }
+
+  /**
+   * Runs once this collection is dropped. Its files are removed when all such futures have ended.
+   */
+  public void whenDropped(Supplier<CompletableFuture<?>> closer) {
+    closers.add(closer);
+  }
+
+  CompletableFuture<?> end() {
+    requireNonNull(scope).end();
+    node.watermarks.close(collection().number());
+    CompletableFuture<?> closed =
+        CompletableFuture.allOf(
+            closers.reversed().stream().map(Supplier::get).toArray(CompletableFuture[]::new));
+    return CompletableFuture.allOf(closed, shardHost == null ? closed : shardHost.removeAll());
+  }
+
+  CompletableFuture<List<Long>> seal(Epoch epoch) {
+    return Sealing.seal(env, epoch, this::head);
+  }
+
+  /** What a recovery of the control group must know of this collection. */
+  CompletableFuture<NodeReport> describe() {
+    CompletableFuture<Map<Integer, LedShard>> led =
+        shardHost == null ? completedFuture(Map.of()) : shardHost.led();
+    return led.thenApply(shards ->
+        NodeReport.newBuilder()
+            .putAllLed(shards)
+            .setCutMillis(Math.max(cuts.millis(), keeper.millis()))
+            .build());
   }
 
   private CompletableFuture<Long> head(int shard) {
@@ -135,14 +169,6 @@ public final class Control {
     Configuration configuration = map == null ? null : map.configuration();
     return configuration != null
         && configuration.indexes().stream().anyMatch(index -> index.schedule().isSet());
-  }
-
-  /** Until then the node can check no API key, so its log is the only place to say why. */
-  private void complainUntilJoined() {
-    String problem = local.latest().exists() ? null : admin.status().problem();
-    if (problem != null) {
-      LOG.warn("This node has not joined a cluster: {}", problem);
-    }
   }
 
   public ClusterView view() {
@@ -181,7 +207,7 @@ public final class Control {
    * replaced by a revision. It gives false if the replica is not that far yet.
    */
   public CompletableFuture<Boolean> purgeOnceAt(long revision) {
-    Replica<ControlMachine, ?> replica = seat.replica();
+    Replica<ControlMachine, ?> replica = node.seat.replica();
     ControlMachine machine = replica == null ? null : replica.machine();
     return machine == null
         ? completedFuture(replica == null)
@@ -190,12 +216,12 @@ public final class Control {
 
   /** Whether this node has a store of the control group, or is getting one. */
   public boolean hasStore() {
-    return !seat.groups().all().isEmpty();
+    return !node.seat.groups().all().isEmpty();
   }
 
   /** Whether it has one that it has not purged, such as a new copy of another member's. */
   public boolean hasUnpurgedStore() {
-    return seat.groups().all().stream()
+    return node.seat.groups().all().stream()
         .map(Replica::machine)
         .anyMatch(machine -> machine == null || !machine.wasPurged());
   }
@@ -205,7 +231,7 @@ public final class Control {
   }
 
   public Recovery recovery() {
-    return recovery;
+    return node.recovery;
   }
 
   /**
@@ -214,24 +240,29 @@ public final class Control {
    */
   public <M extends StateMachine<R>, R> ShardReplicas<M, R> hostShards(
       ShardReplicas.Machines<M> machines) {
-    ShardHost<M, R> host = new ShardHost<>(env, consensus, local, heartbeats, watermarks, machines);
-    holdings.readShardsBy(host::led);
+    ShardHost<M, R> host =
+        new ShardHost<>(env, node.consensus, node.local, local, reports, watermarks, machines);
+    shardHost = host;
     return host;
   }
 
   /** Tells the cluster how warm this node is. One that never says counts as ready. */
   public void publish(Warmth warmth) {
-    heartbeats.publish(warmth);
+    node.heartbeats.publish(warmth);
   }
 
-  /** Says what this node's copies take, and how much room it has. Any thread may call. */
-  public void uses(Usage usage) {
-    heartbeats.uses(usage);
+  /**
+   * Says what this node's copies take. For {@code default} that is all of them, and the node's
+   * limits. For any other collection it is that one's part, or null if there is none. Any thread
+   * may call.
+   */
+  public void uses(@Nullable Usage usage) {
+    reports.uses(usage);
   }
 
   /** Says whether this node's search replica of a shard has caught up, so that another may go. */
   public void searchReady(int shard, boolean ready) {
-    heartbeats.searchReady(shard, ready);
+    reports.searchReady(shard, ready);
   }
 
   /**
@@ -239,6 +270,6 @@ public final class Control {
    * stay its own. The future completes within a second, and never fails.
    */
   public CompletableFuture<Void> leave() {
-    return heartbeats.leave();
+    return node.heartbeats.leave();
   }
 }

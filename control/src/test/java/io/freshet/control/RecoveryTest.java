@@ -69,7 +69,7 @@ class RecoveryTest {
   }
 
   private CompletableFuture<Recovery.Outcome> recoverThrough(String node) {
-    return cluster.control(node).recovery().run((_, _, _) -> {});
+    return cluster.control(node).recovery().run((_, _, _, _) -> {});
   }
 
   private Recovery.Outcome recover() {

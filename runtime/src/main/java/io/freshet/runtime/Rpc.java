@@ -37,6 +37,10 @@ public interface Rpc {
     public Method<Q, R> with(Detour other) {
       return new Method<>(name, request, reply, large, other);
     }
+
+    public Method<Q, R> named(String other) {
+      return new Method<>(other, request, reply, large, detour);
+    }
   }
 
   /** Whether a call goes through a third node while its link is cut. Its handler cannot tell. */
@@ -60,6 +64,10 @@ public interface Rpc {
 
     public Signal<M> withDetours() {
       return new Signal<>(name, parser, true);
+    }
+
+    public Signal<M> named(String other) {
+      return new Signal<>(other, parser, detours);
     }
   }
 
@@ -118,6 +126,9 @@ public interface Rpc {
   <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler);
 
   <M extends MessageLite> void send(NodeId to, Signal<M> signal, M message);
+
+  /** Stops serving the method, or listening to the signal, of this name. */
+  void withdraw(String name);
 
   /**
    * Tells of each peer whose connection for live traffic broke or could not be made. It is a hint

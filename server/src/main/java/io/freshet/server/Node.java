@@ -1,37 +1,29 @@
 package io.freshet.server;
 
-import io.freshet.assembly.Assemblers;
 import io.freshet.assembly.Rebuilds;
-import io.freshet.assembly.audit.Auditor;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterSettings;
-import io.freshet.control.ClusterView;
 import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
-import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
-import io.freshet.runtime.Loop;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.query.IndexRanker;
 import io.freshet.search.query.QueryCoordinator;
-import io.freshet.search.query.QueryServer;
 import io.freshet.search.query.Ranker;
 import io.freshet.search.query.RecentWaits;
 import io.freshet.search.replica.Loading;
-import io.freshet.search.replica.SearchReplicas;
-import io.freshet.server.erasure.Erasure;
-import io.freshet.server.erasure.Purger;
 import io.freshet.server.routes.Backend;
-import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
 import io.freshet.staging.leader.Crowding;
-import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One node's parts, wired together. It takes all that it needs of the world from its {@link
@@ -44,16 +36,13 @@ public final class Node {
   private static final int CALLS_OF_REAL_TRAFFIC = 60;
 
   private volatile boolean isSearched;
-  private static final Duration TIME_TO_MOVE_CUT = Duration.ofSeconds(30);
 
-  private final Loop loop;
+  private final Environment env;
   private final Consensus consensus;
   private final Control control;
-  private final StagingService shards;
-  private final Staging staging;
-  private final SearchReplicas search;
-  private final QueryCoordinator queries;
-  private final Rebuilds rebuilds;
+  private final Ranker ranker;
+  private final CollectionServices first;
+  private final List<CollectionServices> collections = new CopyOnWriteArrayList<>();
 
   /**
    * Starts the node. Call it on the loop.
@@ -77,38 +66,49 @@ public final class Node {
       Consumer<Configuration> validator,
       ShardIndex.Factory indexes,
       Ranker ranker) {
-    loop = env.loop();
+    this.env = env;
+    this.ranker = ranker;
     consensus = new Consensus(env);
     control = new Control(env, consensus, node, cluster, validator);
-    ClusterView view = control.view();
-    shards = new StagingService(env, view, control::hostShards);
-    staging = shards.client();
-    control.recoverCutFrom(shards::head);
-    search = new SearchReplicas(env, view, indexes, control::searchReady);
-    Assemblers.start(env, view, control.cuts());
-    rebuilds = new Rebuilds(env, view, control.admin(), staging, this::moveCut);
-    new Auditor(env, view, staging, search);
-    RecentWaits waits = new QueryServer(env, search, ranker).waits();
-    env.loop()
-        .repeat(
-            Crowding.PERIOD,
-            () -> {
-              RecentWaits.Period period = waits.take();
-              shards.crowding().report(period.calls(), period.waited());
-              isSearched = period.calls() > CALLS_OF_REAL_TRAFFIC;
-              env.disk().giveWayToSearches(isSearched);
-            });
-    queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
-    queries
-        .rankings()
-        .settleBy(present ->
-            env.self().equals(control.admin().status().leader())
-                ? control.admin().install(present).thenCompose(_ -> moveCut())
-                : null);
+    first = new CollectionServices(consensus, control, indexes, ranker);
+    collections.add(first);
+    env.loop().repeat(Crowding.PERIOD, this::reportCrowding);
   }
 
-  private CompletableFuture<Fence> moveCut() {
-    return shards.makeEmptyChange().thenCompose(fence -> queries.await(fence, TIME_TO_MOVE_CUT));
+  /**
+   * Has the node serve the collections other than {@code default} too. Call it once, on the loop.
+   *
+   * @param indexes gives a collection's indexes, on its own folder
+   * @param started hears of each collection, on the loop
+   */
+  public void serveCollections(
+      Function<Control, ShardIndex.Factory> indexes, Consumer<CollectionServices> started) {
+    control.startCollectionsBy(own -> {
+      CollectionServices services =
+          new CollectionServices(consensus, own, indexes.apply(own), ranker);
+      collections.add(services);
+      own.whenDropped(() -> {
+        collections.remove(services);
+        return services.closeIndexes();
+      });
+      started.accept(services);
+    });
+  }
+
+  /** All collections share the cores, so bulk rows of one give way to the searches of any. */
+  private void reportCrowding() {
+    List<RecentWaits.Period> periods =
+        collections.stream().map(each -> each.waits().take()).toList();
+    long calls = periods.stream().mapToLong(RecentWaits.Period::calls).sum();
+    boolean waited = periods.stream().anyMatch(RecentWaits.Period::waited);
+    collections.forEach(each -> each.shards().crowding().report(calls, waited));
+    isSearched = calls > CALLS_OF_REAL_TRAFFIC;
+    env.disk().giveWayToSearches(isSearched);
+  }
+
+  /** First {@code default}, whose parts the methods below give. Any thread may call. */
+  public List<CollectionServices> collections() {
+    return List.copyOf(collections);
   }
 
   public Consensus consensus() {
@@ -120,24 +120,24 @@ public final class Node {
   }
 
   public Staging staging() {
-    return staging;
+    return first.staging();
   }
 
   public StagingService shards() {
-    return shards;
+    return first.shards();
   }
 
   public Rebuilds rebuilds() {
-    return rebuilds;
+    return first.rebuilds();
   }
 
   public Views views() {
-    return search;
+    return first.views();
   }
 
   /** Any thread may call. */
   public Loading loading() {
-    return search.loading();
+    return first.loading();
   }
 
   /** Whether its search replicas have real traffic. Any thread may call. */
@@ -146,34 +146,26 @@ public final class Node {
   }
 
   public QueryCoordinator queries() {
-    return queries;
+    return first.queries();
   }
 
   /** The parts that routes call, with sources that are not started yet. */
-  public Backend backend(Environment env) {
-    Sources sources = new Sources(env, staging, control.metadata(), control.view());
-    control.watermarks().proveSourcesBy(sources::wholeAsOfNanos);
-    return new Backend(
-        env,
-        consensus,
-        control.view(),
-        control.admin(),
-        rebuilds,
-        control.metadata(),
-        staging,
-        shards.backups(),
-        queries,
-        sources,
-        control.watermarks(),
-        new Erasure(
-            env, control, shards, new Purger(env, control, consensus, shards, search, queries)),
-        control.recovery());
+  public Backend backend() {
+    return first.backend();
   }
 
   /** Hands leadership over, then closes the log and the indexes. Any thread may call. */
   public CompletableFuture<Void> stop() {
     return Futures.onLoop(
-        loop,
-        () -> control.leave().thenCompose(_ -> consensus.close()).thenCompose(_ -> search.close()));
+        env.loop(),
+        () ->
+            control
+                .leave()
+                .thenCompose(_ -> consensus.close())
+                .thenCompose(_ ->
+                    CompletableFuture.allOf(
+                        collections.stream()
+                            .map(CollectionServices::closeIndexes)
+                            .toArray(CompletableFuture[]::new))));
   }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
 import io.freshet.control.ClusterMap;
+import io.freshet.control.CollectionId;
+import io.freshet.control.Control;
 import io.freshet.control.Warmth;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -17,7 +19,6 @@ import io.freshet.runtime.network.PeerTls;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.server.backup.BackupService;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;
@@ -26,7 +27,7 @@ import io.freshet.server.resources.NodeSizes;
 import io.freshet.server.resources.ResourceWatch;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
-import io.freshet.server.routes.admin.ModelSwitch;
+import io.freshet.server.routes.Backends;
 import io.freshet.server.routes.status.RollCall;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
@@ -39,6 +40,7 @@ import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -47,6 +49,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,9 +130,20 @@ public final class Server implements AutoCloseable {
     // If the disk failed just as this library was unpacked, its classes would stay broken for good.
     Native.load();
     environment.loop().execute(Server::favourThisThread);
-    Node node = startNode(settings, environment);
-    Backend backend = node.backend(environment);
+    ShardIndexes indexes = own(new ShardIndexes(environment));
+    Node node = startNode(settings, environment, indexes);
+    Backend backend = node.backend();
     own(backend.sources());
+    Backends backends = new Backends(backend);
+    Set<CollectionWork> others = ConcurrentHashMap.newKeySet();
+    started.push(() -> others.forEach(CollectionWork::close));
+    unlessStopped(
+        CompletableFuture.runAsync(
+            () ->
+                node.serveCollections(
+                    own -> indexesOf(own, indexes, settings.data()),
+                    services -> start(services, backends, others)),
+            environment.loop()));
 
     Keys keys =
         adminDigest == null
@@ -137,24 +151,43 @@ public final class Server implements AutoCloseable {
             : new Keys(environment, node.control().view(), backend.metadata(), adminDigest);
     Warming warmUp = own(new Warming(backend, node::loading));
     warmUp.practiseUnless(node::isSearched);
-    List<Route> routes = Api.routes(backend, warmUp, keys, meters, settings.node().roles());
+    List<Route> routes = Api.routes(backends, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
     own(new HttpListener(routes, door, environment.memory(), meters))
         .favoured()
         .listen(settings.httpBind(), credentials);
-    backend.sources().start();
-    ModelSwitch.start(backend);
-    backend.erasure().start();
-    own(BackupService.start(backend));
+    own(new CollectionWork(backend));
     warmUp.start(
         new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
         node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }
 
-  private Node startNode(ServerSettings settings, Environment environment) {
+  private static ShardIndexes indexesOf(Control collection, ShardIndexes first, Path data) {
+    ShardIndexes own = first.on(collection.environment().disk());
+    NodeSizes.serve(collection.environment(), collection.collection(), data, own);
+    return own;
+  }
+
+  /** Runs on the loop, for each collection other than {@code default}. */
+  private static void start(
+      CollectionServices services, Backends backends, Set<CollectionWork> running) {
+    services.shards().room().expectReports();
+    Backend backend = services.backend();
+    CollectionWork work = new CollectionWork(backend);
+    running.add(work);
+    backends.add(backend);
+    services
+        .control()
+        .whenDropped(() -> {
+          backends.drop(backend);
+          running.remove(work);
+          return CompletableFuture.runAsync(work::close, Thread::startVirtualThread);
+        });
+  }
+
+  private Node startNode(ServerSettings settings, Environment environment, ShardIndexes indexes) {
     Loop loop = environment.loop();
-    ShardIndexes indexes = own(new ShardIndexes(environment));
     Node node =
         unlessStopped(
             Futures.onLoop(
@@ -172,7 +205,7 @@ public final class Server implements AutoCloseable {
                   // In the same task, so that no heartbeat says otherwise.
                   made.control().publish(Warmth.COLD);
                   made.shards().room().expectReports();
-                  NodeSizes.serve(environment, settings.data(), indexes);
+                  NodeSizes.serve(environment, CollectionId.DEFAULT, settings.data(), indexes);
                   RollCall.serve(environment.rpc());
                   made.control().view().watch(this::stopIfRefusedAsFirst);
                   return completedFuture(made);
@@ -182,14 +215,7 @@ public final class Server implements AutoCloseable {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
-    own(
-        new ResourceWatch(
-            environment,
-            settings.data(),
-            node.shards().room(),
-            indexes::heldBytes,
-            node::loading,
-            node.control()::uses));
+    own(new ResourceWatch(environment, settings.data(), node::collections, indexes::heldBytes));
     own(new HeapTrimmer(settings.data()));
     return node;
   }

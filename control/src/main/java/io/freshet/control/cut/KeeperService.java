@@ -9,8 +9,6 @@ import io.freshet.control.wire.Keeper;
 import io.freshet.control.wire.KeeperCall;
 import io.freshet.control.wire.KeeperReply;
 import io.freshet.control.wire.KeeperReply.Standing;
-import io.freshet.runtime.AgeClock;
-import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -26,38 +24,15 @@ public final class KeeperService {
       new Rpc.Method<>("cut.keeper", KeeperCall.parser(), KeeperReply.parser());
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /**
-   * A recovery begins only once no control leader has been heard for longer than this. A keeper
-   * that stood still for so long may have been replaced unawares, together with a majority of its
-   * peers.
-   */
-  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
-
   private final Environment env;
-  private final AgeClock clock;
+  private final Incarnation incarnation;
   private final Map<Integer, List<Long>> sequences = new HashMap<>();
   private final Map<Integer, Long> sealedEpochs = new HashMap<>();
 
-  private long incarnation;
-  private long awakeAtNanos;
-
-  public KeeperService(Environment env) {
+  public KeeperService(Environment env, Incarnation incarnation) {
     this.env = env;
-    incarnation = env.loop().random().nextLong();
-    clock = new AgeClock(env.loop());
-    awakeAtNanos = clock.nanoTime();
-    env.loop().repeat(LONGEST_PAUSE.dividedBy(8), this::incarnation);
+    this.incarnation = incarnation;
     env.rpc().serve(CALL, (_, call) -> completedFuture(answer(call)));
-  }
-
-  /** Names this run of the process. A long pause begins another, as a restart does. */
-  public long incarnation() {
-    long now = clock.nanoTime();
-    if (now - awakeAtNanos > LONGEST_PAUSE.toNanos() && env.has(Defence.RECOVERY_FENCE)) {
-      incarnation++;
-    }
-    awakeAtNanos = now;
-    return incarnation;
   }
 
   /** The latest time of the cut that it has been told; 0 if none. */
@@ -78,7 +53,7 @@ public final class KeeperService {
     if (call.getAskClock()) {
       return reply.setClockMillis(env.loop().wallMillis()).build();
     }
-    if (call.getIncarnation() != incarnation()) {
+    if (call.getIncarnation() != incarnation.current()) {
       return reply.setStanding(Standing.STANDING_RESTARTED).build();
     }
     if (env.hasShutOut(Recoveries.of(call.getEpoch()))) {

@@ -6,9 +6,11 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.StateMachine;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.control.Recoveries;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.CollectionDelta;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Inheritance;
@@ -122,13 +124,24 @@ public final class ControlMachine implements StateMachine<Reply> {
 
   /** The gaps enter the layout in the step that stores them, and so reach every node. */
   private Reply writeMetadata(long revision, Writes writes) {
-    Reply reply = metadata.apply(revision, writes);
-    for (StoredValue gaps : metadata.get(Metadata.GAPS)) {
-      if (gaps.getRevision() == revision) {
-        change(layout.change().setGaps(gaps.getValue()).build());
+    Reply reply = metadata.apply(revision, writes, this::mayExist);
+    for (CollectionId id : layout.collectionIds()) {
+      for (StoredValue gaps : metadata.get(id.metadataPrefix() + Metadata.GAPS)) {
+        if (gaps.getRevision() == revision) {
+          change(
+              Layout.addTo(layout.change(), id, Delta.newBuilder().setGaps(gaps.getValue()).build())
+                  .build());
+        }
       }
     }
     return reply;
+  }
+
+  /** A late write of a dropped collection must leave nothing behind. */
+  private boolean mayExist(String key) {
+    return !key.startsWith(CollectionId.FOLDERS + "/")
+        || layout.collections().values().stream()
+            .anyMatch(part -> key.startsWith(part.id().metadataPrefix()));
   }
 
   private Reply inherit(Inheritance piece) {
@@ -146,6 +159,10 @@ public final class ControlMachine implements StateMachine<Reply> {
     if (follows) {
       layout = layout.with(delta);
       recent.add(delta);
+      delta.getCollectionsList().stream()
+          .filter(CollectionDelta::getDropped)
+          .forEach(
+              dropped -> metadata.deleteUnder(CollectionId.folderOf(dropped.getNumber()) + "/"));
     }
     return Reply.newBuilder().setAccepted(follows).build();
   }

@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.consensus.Replica;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Recoveries;
 import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
+import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Lags;
 import io.freshet.control.wire.Listing;
 import io.freshet.control.wire.Policy;
@@ -24,7 +26,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests for the control group: as its leader, or by leaving them to the node's desk. */
@@ -61,6 +62,11 @@ public final class ControlServer {
     Lags answer(Proofs proofs, boolean asLeader);
   }
 
+  /** Ends an epoch of a collection's cut, as {@link io.freshet.control.cut.Sealing} does. */
+  public interface Sealer {
+    CompletableFuture<List<Long>> seal(CollectionId collection, Epoch epoch);
+  }
+
   private static final Duration FOUNDING_RETRY = Duration.ofMillis(200);
 
   private final Environment env;
@@ -68,7 +74,7 @@ public final class ControlServer {
   private final Desk desk;
   private final Exchange exchange;
   private final ClusterSettings settings;
-  private final IntFunction<CompletableFuture<Long>> heads;
+  private final Sealer sealer;
   private @Nullable Controller controller;
   private @Nullable NodeId formerLeader;
 
@@ -78,8 +84,8 @@ public final class ControlServer {
       Desk desk,
       Exchange exchange,
       ClusterSettings settings,
-      IntFunction<CompletableFuture<Long>> heads) {
-    this.heads = heads;
+      Sealer sealer) {
+    this.sealer = sealer;
     this.env = env;
     this.seat = seat;
     this.desk = desk;
@@ -104,7 +110,7 @@ public final class ControlServer {
     }
     if (controller == null && replica != null && machine != null) {
       if (machine.layout().exists()) {
-        controller = new Controller(env, replica, machine, seat, heads, formerLeader);
+        controller = new Controller(env, replica, machine, seat, sealer, formerLeader);
         formerLeader = null;
       } else if (Recoveries.of(machine.revision()) == 0) {
         // A later group gets its first layout from the recovery that founds it.

@@ -1,8 +1,8 @@
 package io.freshet.control.group;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.ByteString;
 import io.freshet.consensus.Replica;
+import io.freshet.control.CollectionId;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.MissingCopies;
 import io.freshet.control.layout.Observations;
@@ -15,21 +15,18 @@ import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Reply;
-import io.freshet.control.wire.Shard;
-import io.freshet.control.wire.Split;
-import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,11 +46,9 @@ final class Controller {
   private final List<String> seeds;
   private final List<String> founders;
   private final Roster roster;
-  private final EpochEnder epochEnder;
+  private final ControlServer.Sealer sealer;
   private final Loop.Timer ticker;
-  private final Map<Integer, Split.Stage> stages = new HashMap<>();
-  private ByteString configuration = ByteString.EMPTY;
-  private Collection<String> sources = List.of();
+  private final Map<Long, CollectionWatch> collections = new TreeMap<>();
   private GroupMembers controllers = GroupMembers.getDefaultInstance();
   private long plannedVersion;
   private long ticks;
@@ -68,7 +63,7 @@ final class Controller {
       Replica<ControlMachine, Reply> replica,
       ControlMachine machine,
       ControlServer.Seat seat,
-      IntFunction<CompletableFuture<Long>> heads,
+      ControlServer.Sealer sealer,
       @Nullable NodeId formerLeader) {
     this.env = env;
     this.replica = replica;
@@ -81,7 +76,7 @@ final class Controller {
     if (formerLeader != null) {
       roster.suspect(formerLeader.address());
     }
-    epochEnder = new EpochEnder(env, heads, this::plan);
+    this.sealer = sealer;
     ticker = env.loop().repeat(Roster.TICK, this::tick);
     LOG.info("{} leads the control group of cluster {}", env.self(), machine.layout().cluster());
     callSilentNodes();
@@ -125,7 +120,7 @@ final class Controller {
         .thenApply(reply -> {
           if (reply.getAccepted()) {
             changed(command.getChange());
-          } else if (!machine.layout().gaps().equals(before.gaps())) {
+          } else if (command.hasWrites() && machine.layout().version() != before.version()) {
             tell(roster.direct(), machine.deltasAfter(before.version()));
           }
           return reply;
@@ -141,16 +136,8 @@ final class Controller {
     hasNews = true;
     roster.forget(delta.getForgottenList());
     tell(roster.direct(), List.of(delta));
-    for (Shard shard : delta.getShardsList()) {
-      Split split = shard.getSplit();
-      if (shard.hasSplit() && stages.put(shard.getNumber(), split.getStage()) != split.getStage()) {
-        LOG.info(
-            "shard {}, split from shard {}, is at {}",
-            shard.getNumber(),
-            split.getParent(),
-            split.getStage());
-      }
-    }
+    logSplits(0, delta);
+    delta.getCollectionsList().forEach(change -> logSplits(change.getNumber(), change.getOwn()));
     for (Member member : delta.getMembersList()) {
       LOG.info(
           "node {} is {}{}, at speed {}{}",
@@ -160,6 +147,11 @@ final class Controller {
           member.getSpeed(),
           member.getSlow() ? " (slow)" : "");
     }
+  }
+
+  private void logSplits(long collection, Delta change) {
+    Optional.ofNullable(collections.get(collection))
+        .ifPresent(watch -> watch.logSplits(change.getShardsList()));
   }
 
   private void callSilentNodes() {
@@ -204,16 +196,15 @@ final class Controller {
     planAgainAtOnce = false;
     hasNews = false;
     Layout layout = machine.layout();
-    epochEnder.follow(layout.epochs());
+
     plannedVersion = layout.version();
     controllers = Layout.report(replica.members());
     Delta news = roster.news(layout);
-    Observations seen =
-        roster.observations(layout, controllers, sources(layout), Map.copyOf(epochEnder.floors()));
+    Map<CollectionId, Observations> seen = followCollections(layout);
     // Off the loop, which must keep up the control group's heartbeats meanwhile.
     Futures.guard(
         env.loop(),
-        Futures.supply(env.loop(), planner, () -> Planner.plan(layout, news, seen))
+        Futures.supply(env.loop(), planner, () -> Planner.planAll(layout, news, seen))
             .thenAccept(delta -> enact(layout, delta)));
   }
 
@@ -232,7 +223,7 @@ final class Controller {
   private void proposed(boolean applied) {
     hasNews = true;
     // Queries wait from an epoch's sealing until the next begins, so that cannot wait for a tick.
-    planAgainAtOnce |= applied && machine.layout().epochs().stream().anyMatch(Epoch::getEnding);
+    planAgainAtOnce |= applied && isEndingAnEpoch(machine.layout());
     planned();
   }
 
@@ -244,11 +235,21 @@ final class Controller {
     }
   }
 
-  private Collection<String> sources(Layout layout) {
-    if (!configuration.equals(layout.configuration())) {
-      configuration = layout.configuration();
-      sources = Configuration.decode(configuration).sources().keySet();
+  private static boolean isEndingAnEpoch(Layout layout) {
+    return layout.epochs().stream().anyMatch(Epoch::getEnding)
+        || layout.collections().values().stream().anyMatch(part -> isEndingAnEpoch(part.own()));
+  }
+
+  private Map<CollectionId, Observations> followCollections(Layout layout) {
+    collections.keySet().removeIf(layout::hasDropped);
+    Observations ofNodes = roster.observations(layout, controllers);
+    Map<CollectionId, Observations> seen = new HashMap<>();
+    for (CollectionId id : layout.collectionIds()) {
+      CollectionWatch watch =
+          collections.computeIfAbsent(
+              id.number(), _ -> new CollectionWatch(env, id, sealer, this::plan));
+      seen.put(id, watch.follow(layout, ofNodes));
     }
-    return sources;
+    return seen;
   }
 }

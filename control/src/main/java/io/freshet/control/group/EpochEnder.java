@@ -1,6 +1,5 @@
 package io.freshet.control.group;
 
-import io.freshet.control.cut.Sealing;
 import io.freshet.control.wire.Epoch;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +19,15 @@ final class EpochEnder {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
   private final Environment env;
-  private final IntFunction<CompletableFuture<Long>> heads;
+  private final Function<Epoch, CompletableFuture<List<Long>>> sealing;
   private final Runnable replan;
   private final Set<Epoch> begun = new HashSet<>();
   private final Map<Epoch, List<Long>> floors = new HashMap<>();
 
-  EpochEnder(Environment env, IntFunction<CompletableFuture<Long>> heads, Runnable replan) {
+  EpochEnder(
+      Environment env, Function<Epoch, CompletableFuture<List<Long>>> sealing, Runnable replan) {
     this.env = env;
-    this.heads = heads;
+    this.sealing = sealing;
     this.replan = replan;
   }
 
@@ -46,7 +46,7 @@ final class EpochEnder {
   private void seal(Epoch epoch) {
     Callbacks.whenDone(
         env.loop(),
-        Sealing.seal(env, epoch, heads),
+        sealing.apply(epoch),
         floor -> {
           floors.put(epoch, floor);
           replan.run();

@@ -20,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,13 @@ final class MetadataTable {
     dirtyKeys.add(value.getKey());
   }
 
-  Reply apply(long revision, Writes batch) {
+  void deleteUnder(String prefix) {
+    under(prefix, "")
+        .toList()
+        .forEach(value -> write(0, Write.newBuilder().setKey(value.getKey()).build()));
+  }
+
+  Reply apply(long revision, Writes batch, Predicate<String> mayExist) {
     if (batch.getSession() == 0) {
       return Reply.newBuilder().setNumber(revision).build();
     }
@@ -72,7 +79,13 @@ final class MetadataTable {
     if (order > 0) {
       LastBatch.Builder done =
           LastBatch.newBuilder().setSession(batch.getSession()).setNumber(batch.getNumber());
-      batch.getWritesList().forEach(write -> done.addWritten(write(revision, write)));
+      batch
+          .getWritesList()
+          .forEach(write ->
+              done.addWritten(
+                  mayExist.test(write.getKey())
+                      ? write(revision, write)
+                      : Written.WRITTEN_DROPPED));
       last = done.build();
       lastBatches.put(batch.getNode(), last);
       dirtyNodes.add(batch.getNode());

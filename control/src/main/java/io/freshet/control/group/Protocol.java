@@ -31,6 +31,7 @@ public final class Protocol {
   /** Whether a heartbeat cannot wait: its node stops, or a sealed shard's writes wait for it. */
   public static boolean isUrgent(Heartbeat beat) {
     return beat.getLeaving()
+        || beat.getCollectionsMap().values().stream().anyMatch(Protocol::isUrgent)
         || beat.getShardReportsMap().values().stream().anyMatch(report -> report.getOpenedAt() > 0);
   }
 }

@@ -6,7 +6,6 @@ import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Observations;
 import io.freshet.control.layout.Speeds;
 import io.freshet.control.wire.Delta;
-import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -130,7 +129,9 @@ final class Roster {
   }
 
   private static Heartbeat newsIn(Heartbeat beat) {
-    return beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard().build();
+    Heartbeat.Builder news = beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard();
+    beat.getCollectionsMap().forEach((number, own) -> news.putCollections(number, newsIn(own)));
+    return news.build();
   }
 
   /**
@@ -278,7 +279,7 @@ final class Roster {
         });
     if (!nodes.isEmpty()) {
       layout.allCopies().map(Layout::holders).flatMap(List::stream).forEach(nodes::remove);
-      layout.shards().forEach(shard -> shard.getAssemblersList().forEach(nodes::remove));
+      layout.allShards().forEach(shard -> shard.getAssemblersList().forEach(nodes::remove));
     }
     return nodes;
   }
@@ -298,11 +299,7 @@ final class Roster {
     return beats;
   }
 
-  Observations observations(
-      Layout layout,
-      GroupMembers controllers,
-      Collection<String> sources,
-      Map<Epoch, List<Long>> floors) {
+  Observations observations(Layout layout, GroupMembers controllers) {
     long grace = grace(layout);
     return new Observations(
         heartbeats(),
@@ -311,8 +308,8 @@ final class Roster {
             nodesWhere(
                 node -> node.alive && !isFailing(node) && now - node.aliveSince >= STEADY_TICKS)),
         Set.copyOf(nodesWhere(node -> node.alive ? isFailing(node) : now - node.heardAt >= grace)),
-        sources,
-        floors,
+        List.of(),
+        Map.of(),
         growth.isCalm());
   }
 

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.consensus.Members;
 import io.freshet.consensus.Replica;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Recoveries;
 import io.freshet.control.Role;
+import io.freshet.control.wire.CollectionDelta;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
 import io.freshet.control.wire.Delta;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param epochs who keeps the cut, by range of shards
  * @param gaps the sources' open gaps, encoded
  * @param level whose formats the nodes write
+ * @param collections by number, those other than {@code default}, to which the other components
+ *     belong
  */
 public record Layout(
     long version,
@@ -54,7 +58,16 @@ public record Layout(
     List<Shard> shards,
     List<Epoch> epochs,
     ByteString gaps,
-    int level) {
+    int level,
+    NavigableMap<Long, Part> collections) {
+
+  /**
+   * A collection other than {@code default}.
+   *
+   * @param own has only what is decided for this collection alone
+   */
+  public record Part(CollectionId id, Layout own) {}
+
   public static final Layout NONE =
       new Layout(
           0,
@@ -68,7 +81,8 @@ public record Layout(
           List.of(),
           List.of(),
           ByteString.EMPTY,
-          Release.FIRST_LEVEL);
+          Release.FIRST_LEVEL,
+          Collections.emptyNavigableMap());
   private static final int MAX_RETIRED = 2000;
   private static final int FORMAT = 1;
 
@@ -111,7 +125,123 @@ public record Layout(
         replaced(base.shards, delta.getShardsList(), Shard::getNumber, shard -> shard),
         replaced(base.epochs, delta.getEpochsList(), Epoch::getRange, epoch -> epoch),
         delta.hasGaps() ? delta.getGaps() : base.gaps,
-        Math.max(delta.getLevel(), base.level));
+        Math.max(delta.getLevel(), base.level),
+        base.collectionsWith(delta));
+  }
+
+  private NavigableMap<Long, Part> collectionsWith(Delta delta) {
+    if (delta.getCollectionsCount() == 0) {
+      return collections;
+    }
+    TreeMap<Long, Part> next = new TreeMap<>(collections);
+    for (CollectionDelta change : delta.getCollectionsList()) {
+      Part part =
+          next.getOrDefault(
+              change.getNumber(),
+              new Part(new CollectionId(change.getNumber(), change.getName()), NONE));
+      if (change.getDropped()) {
+        next.remove(change.getNumber());
+      } else {
+        next.put(change.getNumber(), new Part(part.id(), part.own().with(change.getOwn())));
+      }
+    }
+    return Collections.unmodifiableNavigableMap(next);
+  }
+
+  /** All collections, {@code default} first and then the oldest. */
+  public List<CollectionId> collectionIds() {
+    return Stream.concat(
+            Stream.of(CollectionId.DEFAULT), collections.values().stream().map(Part::id))
+        .toList();
+  }
+
+  public boolean has(CollectionId id) {
+    return id.isDefault() || collections.containsKey(id.number());
+  }
+
+  /** Whether the collection of this number was made and then dropped. */
+  public boolean hasDropped(long number) {
+    return number > 0 && number <= version && !collections.containsKey(number);
+  }
+
+  /**
+   * The layout as it would be if this collection were the cluster's only one. For one that this
+   * layout lacks it has no shards.
+   */
+  public Layout of(CollectionId id) {
+    if (id.isDefault()) {
+      return new Layout(
+          version,
+          cluster,
+          policy,
+          controllers,
+          configuration,
+          connectors,
+          members,
+          retired,
+          shards,
+          epochs,
+          gaps,
+          level,
+          NONE.collections);
+    }
+    Part part = collections.get(id.number());
+    Layout own = part == null ? NONE : part.own();
+    Policy ofItsOwn =
+        own.policy.toBuilder()
+            .setStagingCopies(policy.getStagingCopies())
+            .setSearchCopies(policy.getSearchCopies())
+            .setReplaceAfterMillis(policy.getReplaceAfterMillis())
+            // Nearly every machine of a fleet lacks a small collection, and is not spare for that.
+            .setSearchCopiesGiven(true)
+            .build();
+    return new Layout(
+        version,
+        id.idIn(cluster),
+        ofItsOwn,
+        controllers,
+        own.configuration,
+        own.connectors,
+        members,
+        retired,
+        own.shards,
+        own.epochs,
+        own.gaps,
+        level,
+        NONE.collections);
+  }
+
+  /** Adds to a delta of the cluster what a delta of one collection changes in that collection. */
+  public static Delta.Builder addTo(Delta.Builder delta, CollectionId id, Delta change) {
+    Delta own =
+        change.toBuilder()
+            .clearVersion()
+            .clearWhole()
+            .clearCluster()
+            .clearControllers()
+            .clearMembers()
+            .clearForgotten()
+            .clearRetired()
+            .clearLevel()
+            .build();
+    if (id.isDefault()) {
+      return delta.mergeFrom(own);
+    }
+    return own.equals(Delta.getDefaultInstance())
+        ? delta
+        : delta.addCollections(CollectionDelta.newBuilder().setNumber(id.number()).setOwn(own));
+  }
+
+  /** The shards of all collections. */
+  public Stream<Shard> allShards() {
+    return Stream.concat(
+        shards.stream(), collections.values().stream().flatMap(part -> part.own().shards.stream()));
+  }
+
+  /** Whether the node runs a connector of any collection. */
+  public boolean runsConnector(String node) {
+    return connectors.getNodeBySourceMap().containsValue(node)
+        || collections.values().stream().anyMatch(part -> part.own().runsConnector(node));
   }
 
   private NavigableMap<String, Member> membersWith(Delta delta) {
@@ -156,6 +286,15 @@ public record Layout(
         .addAllEpochs(epochs)
         .setGaps(gaps)
         .setLevel(level)
+        .addAllCollections(collections.values().stream().map(Layout::whole).toList())
+        .build();
+  }
+
+  private static CollectionDelta whole(Part part) {
+    return CollectionDelta.newBuilder()
+        .setNumber(part.id().number())
+        .setName(part.id().name())
+        .setOwn(part.own().whole())
         .build();
   }
 
@@ -296,6 +435,11 @@ public record Layout(
             duties.add("source " + source);
           }
         });
+    for (Part part : collections.values()) {
+      part.own()
+          .dutiesOf(node)
+          .forEach(duty -> duties.add(duty + " of collection " + part.id().name()));
+    }
     return duties;
   }
 
@@ -303,7 +447,7 @@ public record Layout(
   public Stream<Copies> allCopies() {
     return Stream.concat(
         Stream.of(controllers),
-        shards.stream().flatMap(shard -> Stream.of(shard.getStaging(), shard.getSearch())));
+        allShards().flatMap(shard -> Stream.of(shard.getStaging(), shard.getSearch())));
   }
 
   /** What the first placement still waits for, or null if it can be made. */

@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.CollectionId;
 import io.freshet.control.Role;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
@@ -30,8 +31,6 @@ public final class MissingCopies {
    */
   public static List<String> of(
       Layout layout, Map<String, Heartbeat> heartbeats, GroupMembers controllers) {
-    Map<Integer, GroupMembers> led = new HashMap<>();
-    new TreeMap<>(heartbeats).values().forEach(beat -> led.putAll(beat.getLedMap()));
     List<String> missing = new ArrayList<>();
     new TreeMap<>(heartbeats).values().forEach(beat -> missing.addAll(beat.getProblemsList()));
     layout.members().keySet().stream()
@@ -47,6 +46,17 @@ public final class MissingCopies {
         missing.add("the control group's copy on " + node + " has not caught up");
       }
     }
+    for (CollectionId id : layout.collectionIds()) {
+      ofShards(layout.of(id), Beats.of(id, heartbeats))
+          .forEach(line -> missing.add(id.about(line)));
+    }
+    return missing.stream().distinct().limit(MAX_LINES).toList();
+  }
+
+  private static List<String> ofShards(Layout layout, Map<String, Heartbeat> heartbeats) {
+    Map<Integer, GroupMembers> led = new HashMap<>();
+    new TreeMap<>(heartbeats).values().forEach(beat -> led.putAll(beat.getLedMap()));
+    List<String> missing = new ArrayList<>();
     Capacity capacity = new Capacity(layout.shards(), heartbeats);
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
@@ -87,7 +97,7 @@ public final class MissingCopies {
         }
       }
     }
-    return missing.stream().distinct().limit(MAX_LINES).toList();
+    return missing;
   }
 
   private static boolean keepsUp(String node, GroupMembers members) {

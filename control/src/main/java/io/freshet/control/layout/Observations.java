@@ -1,5 +1,6 @@
 package io.freshet.control.layout;
 
+import io.freshet.control.CollectionId;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
@@ -27,4 +28,12 @@ public record Observations(
     Set<String> lost,
     Collection<String> sources,
     Map<Epoch, List<Long>> floors,
-    boolean calm) {}
+    boolean calm) {
+
+  /** The same, as the planner of one collection sees it. */
+  public Observations of(
+      CollectionId id, Collection<String> itsSources, Map<Epoch, List<Long>> itsFloors) {
+    return new Observations(
+        Beats.of(id, heartbeats), controllers, steady, lost, itsSources, itsFloors, calm);
+  }
+}

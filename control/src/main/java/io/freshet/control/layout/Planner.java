@@ -1,7 +1,10 @@
 package io.freshet.control.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Connectors;
 import io.freshet.control.wire.Copies;
@@ -21,6 +24,33 @@ import java.util.stream.Stream;
 /** Decides the next step of placement, healing and rebalancing. */
 public final class Planner {
   private Planner() {}
+
+  /**
+   * Plans each collection in turn, as {@link #plan} does one.
+   *
+   * @param seen for each collection of the present layout
+   */
+  public static Delta planAll(Layout present, Delta news, Map<CollectionId, Observations> seen) {
+    Delta first =
+        plan(
+            present.of(CollectionId.DEFAULT), news, requireNonNull(seen.get(CollectionId.DEFAULT)));
+    if (present.collections().isEmpty()) {
+      return first;
+    }
+    Delta.Builder delta = first.toBuilder();
+    Layout after = present.with(first);
+    OtherDuties others = new OtherDuties();
+    others.count(after);
+    for (Layout.Part part : present.collections().values()) {
+      Layout own = after.of(part.id());
+      Delta crowding =
+          Delta.newBuilder().setVersion(own.version()).addAllMembers(others.notedIn(own)).build();
+      Delta step = plan(own, crowding, requireNonNull(seen.get(part.id())));
+      others.count(own.with(step));
+      Layout.addTo(delta, part.id(), step);
+    }
+    return delta.build();
+  }
 
   /**
    * @param news the changes of membership that the step takes into account, and includes

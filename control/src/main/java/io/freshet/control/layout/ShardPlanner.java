@@ -261,7 +261,9 @@ final class ShardPlanner {
   }
 
   private double burdenOfLeading(String node) {
-    return (leads.getOrDefault(node, 0) + 1) / speeds.power(layout.member(node));
+    return (leads.getOrDefault(node, 0) + 1)
+        / speeds.power(layout.member(node))
+        * (1 + OtherDuties.burdenOfLeading(layout.member(node)));
   }
 
   private List<String> nextAssemblers(List<String> present, Copies replicas) {

@@ -74,7 +74,8 @@ public final class SplitPlanner {
       // The widest go first, so that the shards stay of one size.
       boolean wide = 2 * width > widest + 1 && width > 1;
       // Short of that, a split would relieve no machine, and every search would pay for it.
-      boolean halvesHaveColumns = (width + 1) * columns > 2 * Widths.HASHES;
+      boolean halvesHaveColumns =
+          !layout.policy().getSplitsOnlyForSize() && (width + 1) * columns > 2 * Widths.HASHES;
       boolean outgrown = (wide && halvesHaveColumns) || (report.getOversized() && width > 1);
       if (((asked && wide) || (outgrown && isAutomatic(layout)))
           && report.getSplittable()

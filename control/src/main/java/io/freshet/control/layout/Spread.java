@@ -217,25 +217,28 @@ final class Spread {
   /** The place that a copy has, costed as if it were not there yet. */
   private Place held(String node, List<String> nodes, Needs needs) {
     List<String> others = nodes.stream().filter(other -> !other.equals(node)).toList();
-    return place(node, others, needs, load(node) - 1, needs.fit().holding(node) > 1);
+    double burden = burden(node, load(node) - 1) - OtherDuties.allowance(layout.member(node), role);
+    return place(node, others, needs, burden, needs.fit().holding(node) > 1);
   }
 
   private Place offered(String node, List<String> others, Needs needs) {
-    return place(node, others, needs, load(node), needs.fit().taking(node) > MOVED_UP_TO);
+    return place(
+        node, others, needs, burden(node, load(node)), needs.fit().taking(node) > MOVED_UP_TO);
   }
 
-  private Place place(String node, List<String> others, Needs needs, int load, boolean full) {
+  private Place place(String node, List<String> others, Needs needs, double burden, boolean full) {
     String zone = zone(node);
     int clashes = (int) others.stream().filter(other -> zone(other).equals(zone)).count();
     boolean unfavoured = !needs.favoured().contains(node);
-    return new Place(
-        !candidates.contains(node), clashes, full, unfavoured, burden(node, load), node);
+    return new Place(!candidates.contains(node), clashes, full, unfavoured, burden, node);
   }
 
   /** Slow machines get their first data in turn, or the last shards would have no other. */
   private double turn(String node) {
     boolean holdsData = role == Role.STAGING || role == Role.SEARCH;
-    return holdsData && load(node) == 0 ? 0 : burden(node, load(node));
+    return holdsData && load(node) == 0
+        ? OtherDuties.burden(layout.member(node), role)
+        : burden(node, load(node));
   }
 
   /**
@@ -244,7 +247,8 @@ final class Spread {
    */
   private double burden(String node, int load) {
     Member member = layout.member(node);
-    return (load / speeds.size(member) + 1) * (member.getSlow() ? BURDEN_IF_SLOW : BURDEN);
+    return (load / speeds.size(member) + 1) * (member.getSlow() ? BURDEN_IF_SLOW : BURDEN)
+        + OtherDuties.burden(member, role);
   }
 
   private void replace(List<String> nodes, String from, String to, Needs needs) {

@@ -9,6 +9,7 @@ import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.Role;
 import io.freshet.control.Upgrade;
+import io.freshet.control.layout.CollectionChanges;
 import io.freshet.control.layout.FurtherCopies;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Levels;
@@ -53,6 +54,7 @@ public final class AdminClient implements Admin {
 
   private final Environment env;
   private final LocalLayout local;
+  private final CollectionLayout own;
   private final LeaderLink link;
   private final ControlSeat seat;
   private final Consumer<Configuration> validator;
@@ -62,11 +64,13 @@ public final class AdminClient implements Admin {
   public AdminClient(
       Environment env,
       LocalLayout local,
+      CollectionLayout own,
       LeaderLink link,
       ControlSeat seat,
       Consumer<Configuration> validator) {
     this.env = env;
     this.local = local;
+    this.own = own;
     this.link = link;
     this.seat = seat;
     this.validator = validator;
@@ -82,7 +86,7 @@ public final class AdminClient implements Admin {
     return Futures.onLoop(env.loop(), this::refresh)
         .thenComposeAsync(
             _ -> {
-              Configuration present = local.configuration();
+              Configuration present = own.configuration();
               return Futures.supply(
                   env.loop(), local.worker(), () -> valid(planner.apply(present)));
             },
@@ -126,8 +130,7 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Configuration> configuration() {
-    return Futures.onLoop(env.loop(), this::refresh)
-        .thenApply(_ -> existing(local.configuration()));
+    return Futures.onLoop(env.loop(), this::refresh).thenApply(_ -> existing(own.configuration()));
   }
 
   private static Configuration existing(@Nullable Configuration present) {
@@ -139,12 +142,42 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Void> install(Configuration next) {
-    return editEverywhere(layout ->
-        configured(
-            layout,
-            layout.level() >= Release.LEVEL_07
-                ? ZonedBounds.notedIn(next, local.configuration())
-                : next));
+    return editEverywhere(
+        ofCollection(layout ->
+            configured(
+                layout,
+                layout.level() >= Release.LEVEL_07
+                    ? ZonedBounds.notedIn(next, own.configuration())
+                    : next)));
+  }
+
+  /** Turns a change of this collection into one of the cluster. */
+  private Function<Layout, Delta.Builder> ofCollection(Function<Layout, Delta.Builder> change) {
+    return whole -> {
+      if (!whole.has(own.id())) {
+        throw new InvalidInputException("the collection " + own.id().name() + " has been dropped");
+      }
+      return Layout.addTo(whole.change(), own.id(), change.apply(whole.of(own.id())).build());
+    };
+  }
+
+  @Override
+  public CompletableFuture<Void> create(String name, Configuration first, int shards) {
+    return Futures.onLoop(
+        env.loop(),
+        () -> {
+          // No token, fence or cursor of any other collection is of this epoch.
+          long epoch = env.loop().random().nextLong(1, 1L << Integer.SIZE);
+          return Futures.supply(env.loop(), local.worker(), () -> valid(Plan.first(first)))
+              .thenCompose(_ ->
+                  editEverywhere(layout ->
+                      CollectionChanges.create(layout, name, first.beginningIn(epoch), shards)));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> drop() {
+    return editEverywhere(layout -> CollectionChanges.drop(layout, own.id()));
   }
 
   @Override
@@ -169,7 +202,7 @@ public final class AdminClient implements Admin {
   }
 
   private Delta.Builder configured(Layout layout, Configuration next) {
-    Configuration present = local.configuration();
+    Configuration present = own.configuration();
     Configuration noted = layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next;
     if (layout.level() >= Release.LEVEL_07 && present != null) {
       noted = TableHistory.notedIn(noted, present);
@@ -209,8 +242,8 @@ public final class AdminClient implements Admin {
       Delta.Builder delta = draining(layout, node, true);
       Layout after = layout.with(delta.build());
       String address = node.address();
-      requireRoom(after, address, Role.STAGING, layout.shards().stream().map(Shard::getStaging));
-      requireRoom(after, address, Role.SEARCH, layout.shards().stream().map(Shard::getSearch));
+      requireRoom(after, address, Role.STAGING, layout.allShards().map(Shard::getStaging));
+      requireRoom(after, address, Role.SEARCH, layout.allShards().map(Shard::getSearch));
       requireRoom(after, address, Role.CONTROL, Stream.of(layout.controllers()));
       if (Layout.accepts(layout.member(address), Role.ASSEMBLER)) {
         requireAnother(after, address, Role.ASSEMBLER);
@@ -223,7 +256,12 @@ public final class AdminClient implements Admin {
   }
 
   private boolean needsSourceNode() {
-    Configuration present = local.configuration();
+    return local.collections().stream()
+        .map(CollectionLayout::configuration)
+        .anyMatch(AdminClient::needsSourceNode);
+  }
+
+  private static boolean needsSourceNode(@Nullable Configuration present) {
     return present != null
         && (!present.sources().isEmpty()
             || present.groups().stream()
@@ -296,24 +334,26 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Void> splitInto(int shards) {
-    return edit(layout -> {
-      if (shards < layout.shards().size() || shards > ClusterSettings.MAX_SHARDS) {
-        throw new InvalidInputException(
-            "shards are never merged, so their number must be from %d to %d, not %d"
-                .formatted(layout.shards().size(), ClusterSettings.MAX_SHARDS, shards));
-      }
-      String obstacle = shards > layout.shards().size() ? SplitPlanner.obstacle(layout) : null;
-      if (obstacle != null) {
-        throw new InvalidInputException("no shard can be split now: " + obstacle);
-      }
-      return layout.change().setPolicy(layout.policy().toBuilder().setLeastShards(shards));
-    });
+    return edit(
+        ofCollection(layout -> {
+          if (shards < layout.shards().size() || shards > ClusterSettings.MAX_SHARDS) {
+            throw new InvalidInputException(
+                "shards are never merged, so their number must be from %d to %d, not %d"
+                    .formatted(layout.shards().size(), ClusterSettings.MAX_SHARDS, shards));
+          }
+          String obstacle = shards > layout.shards().size() ? SplitPlanner.obstacle(layout) : null;
+          if (obstacle != null) {
+            throw new InvalidInputException("no shard can be split now: " + obstacle);
+          }
+          return layout.change().setPolicy(layout.policy().toBuilder().setLeastShards(shards));
+        }));
   }
 
   @Override
   public CompletableFuture<Void> setAutomaticSplits(boolean automatic) {
-    return edit(layout ->
-        layout.change().setPolicy(layout.policy().toBuilder().setAutomaticSplits(automatic)));
+    return edit(
+        ofCollection(layout ->
+            layout.change().setPolicy(layout.policy().toBuilder().setAutomaticSplits(automatic))));
   }
 
   private CompletableFuture<Void> edit(Function<Layout, Delta.Builder> change) {
@@ -381,8 +421,8 @@ public final class AdminClient implements Admin {
             .mapToInt(copies -> Math.max(copies.getJoiningCount(), copies.getLeavingCount()))
             .sum(),
         problem(layout, leader),
-        Math.max(layout.shards().size(), layout.policy().getLeastShards()),
-        SplitPlanner.isAutomatic(layout),
+        Math.max(own.latest().shards().size(), own.latest().policy().getLeastShards()),
+        SplitPlanner.isAutomatic(own.latest()),
         layout.members().values().stream()
             .filter(Member::getDraining)
             .map(Member::getAddress)
@@ -404,7 +444,7 @@ public final class AdminClient implements Admin {
     if (leader == null) {
       return "no control leader answers: " + link.lastProblem();
     }
-    String placement = layout.shards().isEmpty() ? layout.placementWaitsFor() : null;
+    String placement = own.latest().shards().isEmpty() ? own.latest().placementWaitsFor() : null;
     return placement == null ? null : "the first placement waits for " + placement;
   }
 }

@@ -15,15 +15,15 @@ import io.freshet.control.wire.Shard;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
-import io.freshet.runtime.level.Release;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** Turns layouts into the maps that other modules read, converting only what a delta names. */
+/** Turns layouts into the maps that other modules read, converting only what has changed. */
 final class ClusterMaps {
   static final ClusterMap EMPTY =
       new ClusterMap(
@@ -31,34 +31,41 @@ final class ClusterMaps {
 
   private ClusterMaps() {}
 
-  static ClusterMap with(ClusterMap before, Delta delta) {
-    ClusterMap base = delta.getWhole() ? EMPTY : before;
+  /** The map of one collection's layout. {@code before} is that of {@code was}. */
+  static ClusterMap next(
+      ClusterMap before, Layout was, Layout is, SortedMap<NodeId, NodeInfo> nodes) {
     return new ClusterMap(
-        delta.getVersion(),
-        delta.getWhole() ? delta.getCluster() : before.clusterId(),
-        nodes(base.nodes(), delta),
-        delta.getShardsCount() == 0
-            ? base.sharding()
-            : new Sharding(
-                Layout.replaced(
-                    base.placements(),
-                    delta.getShardsList(),
-                    Shard::getNumber,
-                    ClusterMaps::placement)),
-        delta.getConfiguration().isEmpty()
-            ? base.configuration()
-            : Configuration.decode(delta.getConfiguration()),
-        delta.hasConnectors() ? connectors(delta.getConnectors()) : base.connectors(),
-        delta.hasGaps() ? Gap.decode(delta.getGaps()) : base.gaps(),
-        Math.max(delta.getLevel(), delta.getWhole() ? Release.FIRST_LEVEL : before.level()));
+        is.version(),
+        is.cluster(),
+        nodes,
+        is.shards().equals(was.shards())
+            ? before.sharding()
+            : new Sharding(placements(before, was.shards(), is.shards())),
+        is.configuration().equals(was.configuration())
+            ? before.configuration()
+            : is.configuration().isEmpty() ? null : Configuration.decode(is.configuration()),
+        is.connectors().equals(was.connectors())
+            ? before.connectors()
+            : connectors(is.connectors()),
+        is.gaps().equals(was.gaps()) ? before.gaps() : Gap.decode(is.gaps()),
+        is.level());
   }
 
-  private static SortedMap<NodeId, NodeInfo> nodes(
-      SortedMap<NodeId, NodeInfo> before, Delta delta) {
-    if (delta.getMembersCount() + delta.getForgottenCount() == 0) {
+  private static List<Placement> placements(ClusterMap before, List<Shard> were, List<Shard> are) {
+    return IntStream.range(0, are.size())
+        .mapToObj(number ->
+            number < were.size() && were.get(number).equals(are.get(number))
+                ? before.placement(number)
+                : placement(are.get(number)))
+        .toList();
+  }
+
+  static SortedMap<NodeId, NodeInfo> nodes(SortedMap<NodeId, NodeInfo> before, Delta delta) {
+    if (!delta.getWhole() && delta.getMembersCount() + delta.getForgottenCount() == 0) {
       return before;
     }
-    NavigableMap<NodeId, NodeInfo> nodes = new TreeMap<>(before);
+    NavigableMap<NodeId, NodeInfo> nodes =
+        delta.getWhole() ? new TreeMap<>() : new TreeMap<>(before);
     for (Member member : delta.getMembersList()) {
       NodeId id = new NodeId(member.getAddress());
       Set<Role> roles =

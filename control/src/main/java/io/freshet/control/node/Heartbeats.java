@@ -2,27 +2,21 @@ package io.freshet.control.node;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
+import io.freshet.control.CollectionId;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.control.group.Protocol;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.Speeds;
-import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Request;
-import io.freshet.control.wire.ShardReport;
-import io.freshet.control.wire.Usage;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +37,8 @@ public final class Heartbeats {
   private final LongSupplier incarnation;
   private final Consensus consensus;
   private final DiskWatch disk;
-  private final Map<Integer, GroupMembers> led = new TreeMap<>();
-  private final Map<Integer, ShardReport> reports = new TreeMap<>();
-  private final Set<Integer> searchReady = new TreeSet<>();
-  private final Set<Integer> stagingReady = new TreeSet<>();
-  private ByteString reportedConfiguration = ByteString.EMPTY;
-  private final Map<Integer, Long> items = new TreeMap<>();
-  private volatile @Nullable Usage usage;
+  private final Map<Long, CopyReports> copies = new TreeMap<>();
+
   private long beats;
   private long diskWorkedAtNanos;
   private int speed;
@@ -74,10 +63,7 @@ public final class Heartbeats {
     this.deputy = deputy;
     String address = env.self().address();
     disk =
-        new DiskWatch(
-            env,
-            consensus::isDiskFailing,
-            () -> local.latest().connectors().getNodeBySourceMap().containsValue(address));
+        new DiskWatch(env, consensus::isDiskFailing, () -> local.latest().runsConnector(address));
     self =
         Member.newBuilder()
             .setAddress(address)
@@ -102,44 +88,13 @@ public final class Heartbeats {
     return self;
   }
 
-  public void searchReady(int shard, boolean ready) {
-    if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
-      beatSoon();
-    }
+  public CopyReports reportsOf(CollectionId id) {
+    return copies.computeIfAbsent(id.number(), _ -> new CopyReports(this::beatSoon));
   }
 
   public void publish(Warmth now) {
     warmth = now;
     beatSoon();
-  }
-
-  /** It goes with the next regular heartbeat. */
-  public void uses(Usage measured) {
-    usage = measured;
-  }
-
-  void reportItems(int shard, long count) {
-    items.put(shard, count);
-  }
-
-  void stagingReady(int shard, boolean ready) {
-    if (ready ? stagingReady.add(shard) : stagingReady.remove(shard)) {
-      beatSoon();
-    }
-  }
-
-  /** Notes a shard's members while this node leads it, and null otherwise. */
-  void leads(int shard, @Nullable GroupMembers members) {
-    if (!Objects.equals(members, members == null ? led.remove(shard) : led.put(shard, members))) {
-      beatSoon();
-    }
-  }
-
-  void report(int shard, @Nullable ShardReport report) {
-    if (!Objects.equals(
-        report, report == null ? reports.remove(shard) : reports.put(shard, report))) {
-      beatSoon();
-    }
   }
 
   public CompletableFuture<Void> leave() {
@@ -148,13 +103,10 @@ public final class Heartbeats {
   }
 
   private void layoutChanged() {
-    Layout layout = local.latest();
-    searchReady.removeIf(shard ->
-        shard < layout.shards().size()
-            && !Layout.holders(layout.shards().get(shard).getSearch()).contains(self.getAddress()));
-    if (!layout.configuration().equals(reportedConfiguration)) {
-      beatSoon(); // Whoever applied it is waiting.
+    if (copies.keySet().removeIf(local.latest()::hasDropped)) {
+      beatSoon(); // Whoever dropped it is waiting.
     }
+    local.collections().forEach(own -> reportsOf(own.id()).follow(own.latest(), self.getAddress()));
   }
 
   private void beatRegularly() {
@@ -173,7 +125,7 @@ public final class Heartbeats {
   private void beat() {
     beatQueued = false;
     if (!local.hasLeft()) {
-      reportedConfiguration = local.latest().configuration();
+
       link.probe(request());
     }
   }
@@ -190,9 +142,13 @@ public final class Heartbeats {
   private Request.Builder request() {
     Layout layout = local.latest();
     speed = Speeds.settle(speed, env.workers().speed());
-    items.keySet().retainAll(led.keySet());
-    Heartbeat.Builder beat = Heartbeat.newBuilder().putAllItemsByLedShard(items);
-    Optional.ofNullable(usage).ifPresent(beat::setUsage);
+    Heartbeat.Builder beat = reportsOf(CollectionId.DEFAULT).toHeartbeat(warmth);
+    for (Layout.Part part : layout.collections().values()) {
+      Heartbeat own = reportsOf(part.id()).toHeartbeat(warmth).build();
+      if (own.getSerializedSize() > 0) {
+        beat.putCollections(part.id().number(), own);
+      }
+    }
     return Request.newBuilder()
         .addAllCarried(deputy.takeUnsent())
         .setHeartbeat(
@@ -204,11 +160,6 @@ public final class Heartbeats {
                         .setCold(warmth == Warmth.COLD)
                         .setWarming(warmth == Warmth.WARMING))
                 .setVersion(layout.version())
-                .putAllLed(led)
-                .putAllShardReports(reports)
-                // No warm copy may go for one that could not bear its searches.
-                .addAllSearchReady(warmth == Warmth.READY ? searchReady : Set.of())
-                .addAllStagingReady(stagingReady)
                 .addAllProblems(consensus.problems())
                 .setLeaving(local.hasLeft())
                 .setIncarnation(incarnation.getAsLong())

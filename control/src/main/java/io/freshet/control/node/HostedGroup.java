@@ -10,6 +10,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.NodeId;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ final class HostedGroup<M extends StateMachine<R>, R> {
   private List<NodeId> founders = List.of();
   private boolean held;
   private boolean removing;
+  private CompletableFuture<?> removal = CompletableFuture.allOf();
 
   /**
    * @param onChange runs after the replica comes, changes or goes
@@ -103,12 +105,24 @@ final class HostedGroup<M extends StateMachine<R>, R> {
     replica.reconcile(current ? Layout.nodeIds(copies.getWantedList()) : voters);
   }
 
+  /**
+   * Removes the replica for good. The future completes when its files are gone, or an attempt has
+   * failed.
+   */
+  CompletableFuture<?> giveUp() {
+    follow(Copies.getDefaultInstance(), List.of());
+    return removal;
+  }
+
   private void remove() {
     LOG.info("{} gives up its replica of {}", env.self(), name);
     removing = true;
     replica = null;
     onChange.run();
-    consensus.remove(name).whenComplete((_, failure) -> env.loop().execute(() -> removed(failure)));
+    removal =
+        consensus
+            .remove(name)
+            .whenComplete((_, failure) -> env.loop().execute(() -> removed(failure)));
   }
 
   private void removed(@Nullable Throwable failure) {

@@ -1,44 +1,48 @@
 package io.freshet.control.node;
 
-import io.freshet.control.ClusterMap;
-import io.freshet.control.ClusterView;
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.control.CollectionId;
+import io.freshet.control.NodeInfo;
 import io.freshet.control.Recoveries;
 import io.freshet.control.group.RecentDeltas;
 import io.freshet.control.layout.Layout;
+import io.freshet.control.wire.CollectionDelta;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Member;
 import io.freshet.control.wire.Shard;
-import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
+import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's copy of the layout: the latest in memory, and the latest that is on its disk. */
-public final class LocalLayout implements ClusterView {
+public final class LocalLayout {
   private static final Logger LOG = LoggerFactory.getLogger(LocalLayout.class);
   private static final Duration LAZY_SAVE = Duration.ofSeconds(10);
 
   private final Environment env;
   private final Executor worker;
-  private final List<Consumer<ClusterMap>> watchers = new ArrayList<>();
+  private final Map<Long, CollectionLayout> collections = new ConcurrentSkipListMap<>();
   private final List<Runnable> changeListeners = new ArrayList<>();
   private final List<Runnable> saveListeners = new ArrayList<>();
   private final RecentDeltas recent = new RecentDeltas();
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private volatile Layout latest;
-  private volatile ClusterMap map;
+  private SortedMap<NodeId, NodeInfo> nodes;
   private Layout saved;
   private boolean saving;
   private boolean saveAgain;
@@ -52,7 +56,8 @@ public final class LocalLayout implements ClusterView {
     var _ = env.level().reach(saved.level());
     env.rpc().joinCluster(saved.cluster());
     env.rpc().reachRecovery(saved.recovery());
-    map = ClusterMaps.with(ClusterMaps.EMPTY, saved.whole());
+    nodes = ClusterMaps.nodes(ClusterMaps.EMPTY.nodes(), saved.whole());
+    updateCollections();
     saved.members().values().forEach(this::noteAbsence);
     env.loop().repeat(LAZY_SAVE, this::save);
   }
@@ -76,24 +81,25 @@ public final class LocalLayout implements ClusterView {
     return worker;
   }
 
-  @Nullable Configuration configuration() {
-    return map.configuration();
+  /** The view of a collection that the latest layout has. */
+  public CollectionLayout of(CollectionId id) {
+    return requireNonNull(collections.get(id.number()));
   }
 
-  @Override
-  public @Nullable ClusterMap map() {
-    ClusterMap present = map;
-    return present.shards().isEmpty() ? null : present;
+  /** For any thread. */
+  Collection<CollectionLayout> collections() {
+    return collections.values();
   }
 
-  @Override
-  public void watch(Consumer<ClusterMap> listener) {
-    // In a task of its own, so that the caller can finish its constructor first.
-    env.loop()
-        .execute(() -> {
-          watchers.add(listener);
-          Optional.ofNullable(map()).ifPresent(listener);
-        });
+  private void updateCollections() {
+    collections
+        .keySet()
+        .removeIf(number -> number != 0 && !latest.collections().containsKey(number));
+    for (CollectionId id : latest.collectionIds()) {
+      collections
+          .computeIfAbsent(id.number(), _ -> new CollectionLayout(env.loop(), id, saved))
+          .take(latest, nodes);
+    }
   }
 
   public void onChange(Runnable listener) {
@@ -105,7 +111,7 @@ public final class LocalLayout implements ClusterView {
     left = true;
   }
 
-  boolean hasLeft() {
+  public boolean hasLeft() {
     return left;
   }
 
@@ -127,17 +133,18 @@ public final class LocalLayout implements ClusterView {
       }
       // What follows a higher level may be unreadable here, and must not enter an unmarked folder.
       if (env.level().reach(delta.getLevel())) {
-        concernsThisNode |= concernsThisNode(delta);
+        concernsThisNode |= concernsThisNode(latest, delta);
         latest = latest.with(delta);
         recent.add(delta);
         delta.getMembersList().forEach(this::noteAbsence);
         delta.getForgottenList().forEach(absentSinceNanos::remove);
-        map = ClusterMaps.with(map, delta);
+        nodes = ClusterMaps.nodes(nodes, delta);
       }
     }
     if (latest.version() == before) {
       return;
     }
+    updateCollections();
     if (before == 0) {
       env.rpc().joinCluster(latest.cluster());
     }
@@ -146,13 +153,22 @@ public final class LocalLayout implements ClusterView {
       save();
     }
     changeListeners.forEach(Runnable::run);
-    Optional.ofNullable(map()).ifPresent(next -> watchers.forEach(watcher -> watcher.accept(next)));
+    collections.values().forEach(CollectionLayout::tellListeners);
+    collections.values().forEach(CollectionLayout::tellWatchers);
   }
 
   /** A recovery forgets a split that only absent nodes had heard of. Its child never served. */
   private boolean holdsShardUnknownTo(Delta delta) {
-    return delta.getWhole()
-        && latest.shards().stream().skip(delta.getShardsCount()).anyMatch(this::isHere);
+    if (!delta.getWhole()) {
+      return false;
+    }
+    Layout next = latest.with(delta);
+    return latest.collectionIds().stream()
+        .filter(next::has)
+        .anyMatch(id ->
+            latest.of(id).shards().stream()
+                .skip(next.of(id).shards().size())
+                .anyMatch(this::isHere));
   }
 
   /** No part of a running node can give a shard's number back. */
@@ -181,16 +197,22 @@ public final class LocalLayout implements ClusterView {
     return Duration.ofNanos(now - absentSinceNanos.getOrDefault(node, now));
   }
 
-  private boolean concernsThisNode(Delta delta) {
+  private boolean concernsThisNode(Layout before, Delta delta) {
     return delta.getWhole()
         || delta.hasControllers()
         || delta.hasConfiguration()
         || delta.hasGaps()
+        || delta.getCollectionsList().stream().anyMatch(change -> concernsThisNode(before, change))
         || delta.getShardsList().stream()
             .anyMatch(shard ->
-                shard.getNumber() >= latest.shards().size()
+                shard.getNumber() >= before.shards().size()
                     || isHere(shard)
-                    || isHere(latest.shards().get(shard.getNumber())));
+                    || isHere(before.shards().get(shard.getNumber())));
+  }
+
+  private boolean concernsThisNode(Layout before, CollectionDelta change) {
+    Layout.Part part = before.collections().get(change.getNumber());
+    return part == null || change.getDropped() || concernsThisNode(part.own(), change.getOwn());
   }
 
   private boolean isHere(Shard shard) {
@@ -214,6 +236,7 @@ public final class LocalLayout implements ClusterView {
     if (failure == null) {
       saved = layout;
       saveListeners.forEach(Runnable::run);
+      collections.values().forEach(collection -> collection.wasSaved(layout));
     } else if (Futures.cause(failure) instanceof UncheckedIOException cause) {
       LOG.warn("cannot save the cluster map, and will try again: {}", cause.getMessage());
     } else {

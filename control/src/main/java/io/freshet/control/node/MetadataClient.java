@@ -170,6 +170,11 @@ public final class MetadataClient implements Metadata {
             .done()
             .completeExceptionally(
                 new UnavailableException("the control group's metadata is full"));
+      } else if (reply.getWritten(i) == Written.WRITTEN_DROPPED) {
+        batch
+            .get(i)
+            .done()
+            .completeExceptionally(new UnavailableException("the collection was dropped"));
       } else {
         batch.get(i).done().complete(reply.getWritten(i) == Written.WRITTEN_DONE);
       }

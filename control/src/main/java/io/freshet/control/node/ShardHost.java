@@ -39,7 +39,8 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final Environment env;
   private final Consensus consensus;
   private final LocalLayout local;
-  private final Heartbeats heartbeats;
+  private final CollectionLayout own;
+  private final CopyReports reports;
   private final WatermarkExchange watermarks;
   private final Machines<M> machines;
   private final LostLeaderships lostLeaderships;
@@ -48,24 +49,27 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
   private final Map<Integer, Integer> attempts = new HashMap<>();
   private SortedMap<Integer, Replica<M, R>> replicas = Collections.emptySortedMap();
 
+  private boolean isDropped;
   private Function<M, LedShard.Builder> description = _ -> LedShard.newBuilder();
 
   public ShardHost(
       Environment env,
       Consensus consensus,
       LocalLayout local,
-      Heartbeats heartbeats,
+      CollectionLayout own,
+      CopyReports reports,
       WatermarkExchange watermarks,
       Machines<M> machines) {
     this.watermarks = watermarks;
     this.env = env;
     this.consensus = consensus;
     this.local = local;
-    this.heartbeats = heartbeats;
+    this.own = own;
+    this.reports = reports;
     this.machines = machines;
     lostLeaderships = new LostLeaderships(env.loop());
-    local.onSave(this::follow);
-    local.onChange(this::followAttempts);
+    own.onSave(this::follow);
+    own.onChange(this::followAttempts);
     followAttempts();
     env.loop().execute(this::follow);
     env.loop().repeat(CHECK_PERIOD, () -> replicas.forEach(this::yieldToPreferred));
@@ -78,12 +82,12 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
 
   @Override
   public void report(int shard, @Nullable ShardReport report) {
-    heartbeats.report(shard, report);
+    reports.report(shard, report);
   }
 
   @Override
   public void reportItems(int shard, long items) {
-    heartbeats.reportItems(shard, items);
+    reports.reportItems(shard, items);
   }
 
   @Override
@@ -120,8 +124,20 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
         .build();
   }
 
+  /** Gives up every replica, because the collection has been dropped. */
+  public CompletableFuture<?> removeAll() {
+    isDropped = true;
+    return CompletableFuture.allOf(
+        List.copyOf(groups.values()).stream()
+            .map(HostedGroup::giveUp)
+            .toArray(CompletableFuture[]::new));
+  }
+
   private void follow() {
-    Layout layout = local.saved();
+    if (isDropped) {
+      return;
+    }
+    Layout layout = own.saved();
     Set<String> onDisk = Set.copyOf(consensus.groupsOnDisk());
     for (Shard shard : layout.shards()) {
       int number = shard.getNumber();
@@ -148,7 +164,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
    * By the latest layout, not the saved one, so that no earlier attempt ever sees itself founded.
    */
   private void followAttempts() {
-    Layout layout = local.latest();
+    Layout layout = own.latest();
     layout.shards().stream()
         .filter(shard -> Layout.attempt(shard) > attempts.getOrDefault(shard.getNumber(), 0))
         .forEach(shard -> giveUpEarlierAttempts(layout, shard));
@@ -160,7 +176,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
 
   /** A group that may yet be replaced must take no write. A child sees to that itself. */
   private boolean mayBeUsed(int number) {
-    Shard shard = local.latest().shards().get(number);
+    Shard shard = own.latest().shards().get(number);
     return shard.hasSplit() || shard.getFounded();
   }
 
@@ -194,14 +210,14 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
     SortedMap<Integer, Replica<M, R>> next = new TreeMap<>(replicas);
     next.compute(shard, (_, _) -> mayBeUsed(shard) ? replica : null);
     replicas = Collections.unmodifiableSortedMap(next);
-    heartbeats.leads(
+    reports.leads(
         shard,
         replica != null && replica.isLeader()
             ? Layout.reportWithLag(replica).toBuilder()
                 .setAttempt(attempts.getOrDefault(shard, 0))
                 .build()
             : null);
-    heartbeats.stagingReady(
+    reports.stagingReady(
         shard,
         replica != null
             && replica.machine() != null
@@ -214,7 +230,7 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
    * ready node yields only to another. Nodes that warm up together sort their shards out meanwhile.
    */
   private void yieldToPreferred(int shard, Replica<M, R> replica) {
-    Layout layout = local.latest();
+    Layout layout = own.latest();
     NodeId preferred = new NodeId(layout.shards().get(shard).getStaging().getWanted(0));
     lostLeaderships.observe(shard, preferred, replica.leader());
     if (replica.isLeader()

@@ -12,6 +12,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
@@ -53,6 +54,7 @@ public final class WatermarkExchange {
   private final Map<NodeId, PeerClock> peers = new HashMap<>();
   private final Map<Integer, Proof> shardProofs = new TreeMap<>();
   private final Map<String, Proof> sourceProofs = new TreeMap<>();
+  private final Map<Long, WatermarkExchange> others = new TreeMap<>();
   private final ServedSources served = new ServedSources();
   private volatile Supplier<Map<String, Long>> ownSources = Map::of;
   private LongSupplier timeAsOfNanos = () -> Long.MAX_VALUE;
@@ -62,10 +64,24 @@ public final class WatermarkExchange {
    * @param clock names this run of the process
    */
   public WatermarkExchange(Loop loop, Supplier<Layout> layout, long clock) {
+    this(loop, new AgeClock(loop), layout, clock);
+  }
+
+  private WatermarkExchange(Loop loop, AgeClock ages, Supplier<Layout> layout, long clock) {
     this.loop = loop;
-    this.ages = new AgeClock(loop);
+    this.ages = ages;
     this.layout = layout;
     this.clock = clock;
+  }
+
+  /** The exchange of a collection other than {@code default}. Its messages ride with this one's. */
+  public WatermarkExchange open(long collection, Supplier<Layout> itsLayout) {
+    return others.computeIfAbsent(
+        collection, _ -> new WatermarkExchange(loop, ages, itsLayout, clock));
+  }
+
+  public void close(long collection) {
+    others.remove(collection);
   }
 
   /** For any thread. */
@@ -118,6 +134,12 @@ public final class WatermarkExchange {
     Proofs.Builder proofs = Proofs.newBuilder().setClock(peer.id);
     shardProofs.forEach((shard, proof) -> proofs.putShards(shard, proof.asOf + ahead));
     sourceProofs.forEach((source, proof) -> proofs.putSources(source, proof.asOf + ahead));
+    others.forEach((collection, other) -> {
+      Proofs own = other.proofsFor(node);
+      if (own.getShardsCount() + own.getSourcesCount() > 0) {
+        proofs.putCollections(collection, own);
+      }
+    });
     return proofs.build();
   }
 
@@ -140,7 +162,14 @@ public final class WatermarkExchange {
       proofs.getShardsMap().forEach((shard, asOf) -> keep(shardProofs, shard, asOf));
       proofs.getSourcesMap().forEach((source, asOf) -> keep(sourceProofs, source, asOf));
     }
-    return lags(known, now());
+    Lags.Builder lags = lags(known, now());
+    others.forEach((collection, other) ->
+        lags.putCollections(
+            collection,
+            other.answer(
+                proofs.getCollectionsOrDefault(collection, Proofs.getDefaultInstance()),
+                asLeader)));
+    return lags.build();
   }
 
   /** A proof from the future shows that this clock has stood still since the sender read it. */
@@ -152,7 +181,7 @@ public final class WatermarkExchange {
             .allMatch(asOf -> asOf <= latest);
   }
 
-  private Lags lags(Watermarks marks, long now) {
+  private Lags.Builder lags(Watermarks marks, long now) {
     Lags.Builder lags =
         Lags.newBuilder().setClock(clock).setNow(now).setShardCount(marks.shards().length());
     for (int shard = 0; shard < marks.shards().length(); shard++) {
@@ -164,7 +193,7 @@ public final class WatermarkExchange {
       }
     }
     marks.sources().forEach((source, asOf) -> lags.putSources(source, lagOf(asOf, now)));
-    return lags.build();
+    return lags;
   }
 
   /** Rounded up, since the clock's reading was rounded down. */
@@ -186,6 +215,11 @@ public final class WatermarkExchange {
                 ? asOf(lags.getShardsOrDefault(shard, lags.getUsual()), askedAt)
                 : NEVER,
         source -> asOf(lags.getSourcesOrDefault(source, Long.MAX_VALUE), askedAt));
+
+    lags.getCollectionsMap()
+        .forEach((collection, own) ->
+            Optional.ofNullable(others.get(collection))
+                .ifPresent(other -> other.heard(node, own, askedAt)));
   }
 
   private void raise(IntToLongFunction ofShard, ToLongFunction<String> ofSource) {

@@ -13,7 +13,6 @@ import io.freshet.control.node.ControlGroups;
 import io.freshet.control.node.LocalLayout;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Inheritance;
-import io.freshet.control.wire.LedShard;
 import io.freshet.control.wire.NodeReport;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.StoreReport;
@@ -23,7 +22,6 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Rpc;
 import io.freshet.runtime.UnavailableException;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -49,10 +47,11 @@ public final class Holdings {
   private final ControlGroups groups;
   private final Promises promises;
   private final Supplier<NodeReport.Builder> basics;
-  private Supplier<CompletableFuture<Map<Integer, LedShard>>> led = () -> completedFuture(Map.of());
+  private final Supplier<CompletableFuture<NodeReport>> collections;
 
   /**
    * @param basics what the node's other parts add to a report
+   * @param collections gives the led shards and the time of the cut, for each collection
    */
   public Holdings(
       Environment env,
@@ -60,7 +59,9 @@ public final class Holdings {
       LocalLayout local,
       ControlGroups groups,
       Promises promises,
-      Supplier<NodeReport.Builder> basics) {
+      Supplier<NodeReport.Builder> basics,
+      Supplier<CompletableFuture<NodeReport>> collections) {
+    this.collections = collections;
     this.env = env;
     this.consensus = consensus;
     this.local = local;
@@ -72,16 +73,12 @@ public final class Holdings {
     env.rpc().serve(METADATA, (_, after) -> completedFuture(pieceAfter(after.getValue())));
   }
 
-  public void readShardsBy(Supplier<CompletableFuture<Map<Integer, LedShard>>> reader) {
-    led = reader;
-  }
-
   private CompletableFuture<NodeReport> answer(SurveyCall call) {
     return (call.hasPromise() ? promises.give(call.getPromise()) : completedFuture(false))
         .thenCompose(hasPromised ->
-            led.get()
-                .thenApply(
-                    shards -> report().setHasPromised(hasPromised).putAllLed(shards).build()));
+            collections
+                .get()
+                .thenApply(held -> report().setHasPromised(hasPromised).mergeFrom(held).build()));
   }
 
   private NodeReport.Builder report() {

@@ -1,6 +1,7 @@
 package io.freshet.control.recovery;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.control.Recoveries;
 import io.freshet.control.wire.StoredValue;
@@ -16,10 +17,31 @@ import java.util.TreeMap;
  */
 public final class Inherited {
   private final long revision;
-  private final NavigableMap<String, StoredValue> values = new TreeMap<>();
+  private final NavigableMap<String, StoredValue> values;
+  private final String ownPrefix;
 
   public Inherited(long recovery) {
-    revision = Recoveries.firstCount(recovery);
+    this(Recoveries.firstCount(recovery), new TreeMap<>(), "");
+  }
+
+  private Inherited(long revision, NavigableMap<String, StoredValue> values, String ownPrefix) {
+    this.revision = revision;
+    this.values = values;
+    this.ownPrefix = ownPrefix;
+  }
+
+  /** A view of one collection's values, under the keys that its services know. */
+  Inherited of(CollectionId id) {
+    return new Inherited(revision, values, id.metadataPrefix());
+  }
+
+  void deleteCollectionsBesides(List<CollectionId> kept) {
+    values
+        .keySet()
+        .removeIf(key ->
+            key.startsWith(CollectionId.FOLDERS + "/")
+                && kept.stream()
+                    .noneMatch(id -> !id.isDefault() && key.startsWith(id.metadataPrefix())));
   }
 
   void addAll(List<StoredValue> stored) {
@@ -31,31 +53,37 @@ public final class Inherited {
   }
 
   public Optional<Metadata.Entry> get(String key) {
-    return Optional.ofNullable(values.get(key)).map(Inherited::entryOf);
+    return Optional.ofNullable(values.get(ownPrefix + key)).map(this::entryOf);
   }
 
   /** In key order. */
   public List<Metadata.Entry> list(String prefix) {
-    return values.tailMap(prefix).values().stream()
-        .takeWhile(value -> value.getKey().startsWith(prefix))
-        .map(Inherited::entryOf)
+    return values.tailMap(ownPrefix + prefix).values().stream()
+        .takeWhile(value -> value.getKey().startsWith(ownPrefix + prefix))
+        .map(this::entryOf)
         .toList();
   }
 
   public void put(String key, ByteString value) {
     values.put(
-        key, StoredValue.newBuilder().setKey(key).setValue(value).setRevision(revision).build());
+        ownPrefix + key,
+        StoredValue.newBuilder()
+            .setKey(ownPrefix + key)
+            .setValue(value)
+            .setRevision(revision)
+            .build());
   }
 
   public void delete(String key) {
-    values.remove(key);
+    values.remove(ownPrefix + key);
   }
 
   public void deleteAll(String prefix) {
-    values.keySet().removeIf(key -> key.startsWith(prefix));
+    values.keySet().removeIf(key -> key.startsWith(ownPrefix + prefix));
   }
 
-  private static Metadata.Entry entryOf(StoredValue value) {
-    return new Metadata.Entry(value.getKey(), value.getValue(), value.getRevision());
+  private Metadata.Entry entryOf(StoredValue value) {
+    return new Metadata.Entry(
+        value.getKey().substring(ownPrefix.length()), value.getValue(), value.getRevision());
   }
 }

@@ -92,14 +92,14 @@ public record Prospect(
             obstacles.add(
                 "node %s has a store of the control group, but waits for witnesses of its disk. Run `freshet vouch` for it if that disk is current, or else stop it"
                     .formatted(node)));
-    List<Integer> shards = survey.shardsLackingMajority(survey.reports().keySet());
+    List<String> shards = survey.shardsLackingMajority(survey.reports().keySet());
     if (!shards.isEmpty()) {
       obstacles.add(withoutMajority(shards));
     }
     return obstacles;
   }
 
-  static String withoutMajority(List<Integer> shards) {
+  static String withoutMajority(List<String> shards) {
     return "no leader with a majority of the staging copies answers for %s %s, so acknowledged writes could be missing. Start those nodes, or restore a backup"
         .formatted(shards.size() == 1 ? "shard" : "shards", named(shards));
   }

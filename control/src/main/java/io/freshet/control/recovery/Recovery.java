@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.consensus.Consensus;
+import io.freshet.control.CollectionId;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.node.ControlGroups;
 import io.freshet.control.node.LocalLayout;
@@ -27,12 +28,12 @@ public final class Recovery {
   /** Mends the inherited metadata for the parts of the node that keep values there. */
   public interface Repair {
     /**
-     * It runs on the loop.
+     * It runs on the loop, once for each collection, with that one's metadata and layout.
      *
      * @param layout the new group's first. The floors of its cut are just past the shards' heads
      * @param millis the present, by most nodes' clocks
      */
-    void apply(Inherited metadata, Layout layout, long millis);
+    void apply(CollectionId collection, Inherited metadata, Layout layout, long millis);
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.StringValue;
 import io.freshet.consensus.Replica;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.control.cut.CutClock;
 import io.freshet.control.group.ControlMachine;
@@ -11,6 +12,7 @@ import io.freshet.control.layout.Layout;
 import io.freshet.control.layout.RecoveredLayout;
 import io.freshet.control.node.ControlGroups;
 import io.freshet.control.node.LocalLayout;
+import io.freshet.control.wire.CollectionDelta;
 import io.freshet.control.wire.Command;
 import io.freshet.control.wire.Delta;
 import io.freshet.control.wire.Inheritance;
@@ -128,7 +130,7 @@ final class RecoveryAttempt {
             throw new UnavailableException(
                 "this node stood still, cannot write to its disk or has agreed to another recovery");
           }
-          List<Integer> lacking = survey.shardsLackingMajority(promised);
+          List<String> lacking = survey.shardsLackingMajority(promised);
           if (lacking.isEmpty()) {
             return completedFuture(survey);
           }
@@ -169,6 +171,26 @@ final class RecoveryAttempt {
 
   /** It also brings the metadata into line with the layout that it gives. */
   private Delta firstLayout(Survey survey) {
+    Layout newest = survey.newest();
+    Delta.Builder whole = recover(survey, CollectionId.DEFAULT).toBuilder();
+    for (Layout.Part part : newest.collections().values()) {
+      Delta own =
+          Layout.addTo(Delta.newBuilder(), part.id(), recover(survey, part.id()))
+              .getCollections(0)
+              .getOwn();
+      whole.addCollections(
+          CollectionDelta.newBuilder()
+              .setNumber(part.id().number())
+              .setName(part.id().name())
+              .setOwn(own));
+    }
+    metadata.deleteCollectionsBesides(newest.collectionIds());
+    return whole.build();
+  }
+
+  private Delta recover(Survey ofAll, CollectionId id) {
+    Survey survey = ofAll.of(id);
+    Inherited metadata = this.metadata.of(id);
     long present = survey.clockMillis();
     RecoveredLayout recovered =
         new RecoveredLayout(number, survey.newest(), survey.reports(), survey.led());
@@ -185,7 +207,7 @@ final class RecoveryAttempt {
       whole.setGaps(RecoveryGaps.addedTo(Layout.NONE.with(whole.build()), configuration, present));
       metadata.put(Metadata.GAPS, whole.getGaps());
     }
-    repair.apply(metadata, Layout.NONE.with(whole.build()), present);
+    repair.apply(id, metadata, Layout.NONE.with(whole.build()), present);
     return whole.build();
   }
 

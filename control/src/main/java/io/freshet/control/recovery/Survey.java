@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
+import io.freshet.control.CollectionId;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.LedShard;
 import io.freshet.control.wire.NodeReport;
@@ -105,6 +106,28 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
         .filter(best -> best.getValue().hasStore());
   }
 
+  /** The survey as it would be if this collection were the cluster's only one. */
+  Survey of(CollectionId id) {
+    return new Survey(
+        newest.of(id),
+        asked,
+        id.isDefault()
+            ? reports
+            : new TreeMap<>(
+                Maps.transformValues(
+                    reports,
+                    report -> {
+                      NodeReport own =
+                          report.getCollectionsOrDefault(
+                              id.number(), NodeReport.getDefaultInstance());
+                      return report.toBuilder()
+                          .clearLed()
+                          .putAllLed(own.getLedMap())
+                          .setCutMillis(own.getCutMillis())
+                          .build();
+                    })));
+  }
+
   /** By number, the shards whose leaders answered. */
   NavigableMap<Integer, LedShard> led() {
     NavigableMap<Integer, LedShard> led = new TreeMap<>();
@@ -127,7 +150,15 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
    * The shards that may hold acknowledged writes, and lack a leader or a majority among these
    * nodes. A child holds none of its own until its parent is sealed.
    */
-  List<Integer> shardsLackingMajority(Set<String> nodes) {
+  List<String> shardsLackingMajority(Set<String> nodes) {
+    return newest.collectionIds().stream()
+        .flatMap(id ->
+            of(id).ownShardsLackingMajority(nodes).stream()
+                .map(shard -> shard + (id.isDefault() ? "" : " of collection " + id.name())))
+        .toList();
+  }
+
+  private List<Integer> ownShardsLackingMajority(Set<String> nodes) {
     NavigableMap<Integer, LedShard> led = led();
     NavigableSet<Integer> needed = new TreeSet<>();
     IntStream.range(0, newest.servingShards()).forEach(needed::add);
@@ -145,7 +176,8 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
   long cutMillis() {
     return reports.values().stream()
         .mapToLong(NodeReport::getCutMillis)
-        .reduce(newest.epochs().getFirst().getFloorMillis(), Math::max);
+        .reduce(
+            newest.epochs().isEmpty() ? 0 : newest.epochs().getFirst().getFloorMillis(), Math::max);
   }
 
   /** A time that most nodes' clocks have reached. */

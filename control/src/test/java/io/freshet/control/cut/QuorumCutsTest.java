@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.wire.Epoch;
 import io.freshet.model.Cut;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
@@ -21,7 +22,7 @@ class QuorumCutsTest {
       first
           .addKeepersBuilder()
           .setAddress(keeper)
-          .setIncarnation(new KeeperService(world.node(keeper).environment()).incarnation());
+          .setIncarnation(startKeeper(world.node(keeper).environment()));
     }
     Epoch beforeSplit = first.build();
     Epoch afterSplit = first.setNumber(2).addFloor(10).build();
@@ -42,5 +43,11 @@ class QuorumCutsTest {
     late.follow(List.of(afterSplit));
 
     assertThat(world.await(read).sequence(1)).isEqualTo(20);
+  }
+
+  private static long startKeeper(Environment env) {
+    Incarnation incarnation = new Incarnation(env);
+    new KeeperService(env, incarnation);
+    return incarnation.current();
   }
 }

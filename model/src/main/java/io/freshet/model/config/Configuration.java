@@ -31,7 +31,8 @@ import tools.jackson.databind.JsonNode;
  * @param servedYaml the same, but a group that awaits the switch to its next model is as it is
  *     served
  * @param fieldIdsUsed for each group id ever given, how many field ids were given in that group
- * @param epoch of the cluster's sequences: 0, unless it was restored from a backup
+ * @param epoch of the collection's sequences. It is 0 only in a {@code default} that was never
+ *     restored
  */
 public record Configuration(
     long version,
@@ -415,6 +416,11 @@ public record Configuration(
   public Configuration inEpoch(long newEpoch) {
     requireSettled();
     return at(version + 1, indexing, Transition.NONE, newEpoch, Restoring.LOADING);
+  }
+
+  /** The same, as the first configuration of a collection whose fences no other one takes. */
+  public Configuration beginningIn(long firstEpoch) {
+    return inEraOf(firstEpoch, Restoring.NO);
   }
 
   /**

@@ -21,6 +21,7 @@ import io.freshet.runtime.rpc.Header.Kind;
 import io.freshet.runtime.wire.Carried;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -142,6 +143,12 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   public <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler) {
     Listener<?> earlier = listeners.putIfAbsent(signal.name(), new Listener<>(signal, handler));
     verify(earlier == null, "%s is listened to twice", signal.name());
+  }
+
+  @Override
+  public void withdraw(String name) {
+    services.remove(name);
+    listeners.remove(name);
   }
 
   @Override

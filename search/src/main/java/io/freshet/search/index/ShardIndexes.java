@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
+import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.level.Release;
@@ -81,6 +82,20 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             level);
     keeper = named("index-cache").newThread(resources.keeper::run);
     keeper.start();
+  }
+
+  /**
+   * The indexes of another collection. They share these ones' threads and room, and need no
+   * closing.
+   */
+  public ShardIndexes on(Disk folderOfCollection) {
+    return new ShardIndexes(folderOfCollection.folder(FOLDER), resources, keeper);
+  }
+
+  private ShardIndexes(Path root, NodeResources resources, Thread keeper) {
+    this.root = root;
+    this.resources = resources;
+    this.keeper = keeper;
   }
 
   private static ThreadFactory named(String name) {
@@ -207,13 +222,17 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     return resources.heldBytes.get();
   }
 
-  /** What each field's index took a moment ago, in all open indexes. Any thread may call. */
+  /**
+   * What each field's index took a moment ago, in this collection's open indexes. Any thread may
+   * call.
+   */
   public Map<FieldRef, Long> bytesByField() {
     Map<FieldRef, Long> sums = new HashMap<>();
-    resources
-        .bytesByField
-        .values()
-        .forEach(index -> index.forEach((field, bytes) -> sums.merge(field, bytes, Long::sum)));
+    resources.bytesByField.forEach((folder, index) -> {
+      if (folder.startsWith(root)) {
+        index.forEach((field, bytes) -> sums.merge(field, bytes, Long::sum));
+      }
+    });
     return sums;
   }
 

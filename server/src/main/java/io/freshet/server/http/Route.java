@@ -1,5 +1,6 @@
 package io.freshet.server.http;
 
+import io.freshet.runtime.UnavailableException;
 import io.freshet.server.security.Permission;
 import io.vertx.core.http.HttpMethod;
 import java.util.EnumSet;
@@ -87,6 +88,11 @@ public record Route(
 
   public Route answeredBy(Endpoint other) {
     return new Route(method, path, permissions, parameters, servesRecovery, precondition, other);
+  }
+
+  /** The same operation at another path, where it has another endpoint and no precondition. */
+  public Route movedTo(String otherPath, Endpoint other) {
+    return new Route(method, otherPath, permissions, parameters, servesRecovery, () -> {}, other);
   }
 
   /** Every {@code GET} also answers {@code HEAD}. */

@@ -1,5 +1,6 @@
 package io.freshet.server.recovery;
 
+import io.freshet.control.CollectionId;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.recovery.Inherited;
 import io.freshet.control.recovery.Recovery;
@@ -17,7 +18,7 @@ import io.freshet.sources.postgres.LostEpochs;
  */
 public final class MetadataRepair implements Recovery.Repair {
   @Override
-  public void apply(Inherited metadata, Layout layout, long millis) {
+  public void apply(CollectionId collection, Inherited metadata, Layout layout, long millis) {
     Cut heads =
         Cut.of(layout.epochs().stream().flatMap(epoch -> epoch.getFloorList().stream()).toList());
     Erasure.recover(metadata, heads.toFence(), millis);

@@ -60,9 +60,9 @@ public final class RecoveryRoutes {
           "a recovery may lose something. Read GET /v1/recovery, and then add yes=true");
     }
     Recovery.Repair repair =
-        (metadata, layout, millis) -> {
-          new MetadataRepair().apply(metadata, layout, millis);
-          if (keys != null) {
+        (collection, metadata, layout, millis) -> {
+          new MetadataRepair().apply(collection, metadata, layout, millis);
+          if (keys != null && collection.isDefault()) {
             keys.suspendAllBut(call.grant(), metadata);
           }
         };

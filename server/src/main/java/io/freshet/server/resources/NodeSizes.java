@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
+import io.freshet.control.CollectionId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -42,11 +44,19 @@ public record NodeSizes(
   private static final String STORES = "raft/stores";
   private static final Pattern OF_SHARD = Pattern.compile("shard-(\\d{1,9})-.*");
 
+  /**
+   * The id of a cluster has twelve digits, and that of a collection other than {@code default} goes
+   * on.
+   */
+  private static final Pattern OF_COLLECTION =
+      Pattern.compile("shard-\\d+-[^-]+-c(\\d+)(-.*|\\..*)?");
+
   /** What a field's index takes, in all of the node's search replicas. */
   public record Field(FieldRef field, long bytes) {}
 
   /** Has this node measure itself whenever a peer asks. */
-  public static void serve(Environment env, Path data, ShardIndexes indexes) {
+  public static void serve(
+      Environment env, CollectionId collection, Path data, ShardIndexes indexes) {
     Executor worker = env.workers().serial("node-sizes");
     env.rpc()
         .serve(
@@ -54,7 +64,9 @@ public record NodeSizes(
             (_, _) ->
                 CompletableFuture.supplyAsync(
                     () ->
-                        StringValue.of(Json.MAPPER.writeValueAsString(measure(env, data, indexes))),
+                        StringValue.of(
+                            Json.MAPPER.writeValueAsString(
+                                measure(env, collection, data, indexes))),
                     worker));
   }
 
@@ -77,7 +89,8 @@ public record NodeSizes(
     return byShard.values().stream().mapToDouble(Long::doubleValue).sum();
   }
 
-  private static NodeSizes measure(Environment env, Path data, ShardIndexes indexes) {
+  private static NodeSizes measure(
+      Environment env, CollectionId collection, Path data, ShardIndexes indexes) {
     long diskBytes = ResourceWatch.sizeOf(data);
     ItemAccount items = new ItemAccount(ItemRoom.bytes(env.heapBytes()), indexes.heldBytes());
     return new NodeSizes(
@@ -85,18 +98,34 @@ public record NodeSizes(
         ResourceWatch.Level.dataLimit(diskBytes + env.disk().freeBytes()),
         items.heldBytes(),
         items.limitBytes(),
-        byShard(data.resolve(STORES)),
-        byShard(data.resolve(ShardIndexes.FOLDER)),
+        stagingByShard(data, collection),
+        byShard(searchFolder(data, collection), _ -> true),
         indexes.bytesByField().entrySet().stream()
             .map(size -> new Field(size.getKey(), size.getValue()))
             .toList());
   }
 
-  private static Map<Integer, Long> byShard(Path parent) {
+  static Path searchFolder(Path data, CollectionId collection) {
+    return (collection.isDefault()
+            ? data
+            : data.resolve(CollectionId.folderOf(collection.number())))
+        .resolve(ShardIndexes.FOLDER);
+  }
+
+  static Map<Integer, Long> stagingByShard(Path data, CollectionId collection) {
+    return byShard(
+        data.resolve(STORES),
+        name -> {
+          Matcher parts = OF_COLLECTION.matcher(name);
+          return collection.number() == (parts.matches() ? Long.parseLong(parts.group(1)) : 0);
+        });
+  }
+
+  private static Map<Integer, Long> byShard(Path parent, Predicate<String> counts) {
     Map<Integer, Long> sizes = new TreeMap<>();
     for (File folder : requireNonNullElse(parent.toFile().listFiles(), new File[0])) {
       Matcher name = OF_SHARD.matcher(folder.getName());
-      if (name.matches()) {
+      if (name.matches() && counts.test(folder.getName())) {
         sizes.merge(
             Integer.valueOf(name.group(1)), ResourceWatch.sizeOf(folder.toPath()), Long::sum);
       }

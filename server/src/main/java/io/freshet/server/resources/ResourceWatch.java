@@ -3,14 +3,16 @@ package io.freshet.server.resources;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Comparators;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.ItemRoom;
-import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.replica.Loading;
+import io.freshet.server.CollectionServices;
 import io.freshet.staging.room.Room;
 import io.freshet.staging.wire.Claim;
+import io.freshet.staging.wire.RoomReport;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
@@ -24,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -96,10 +97,9 @@ public final class ResourceWatch implements AutoCloseable {
 
   private final Environment environment;
   private final Path data;
-  private final Room room;
+  private final Supplier<List<CollectionServices>> collections;
   private final LongSupplier indexedBytes;
-  private final Supplier<Loading> loading;
-  private final Consumer<Usage> planner;
+
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
   private volatile double liveShare;
@@ -110,21 +110,17 @@ public final class ResourceWatch implements AutoCloseable {
    * Starts watching.
    *
    * @param indexedBytes the heap that the search replicas hold for their items
-   * @param planner hears what the copies take, so that it can place them by room
    */
   public ResourceWatch(
       Environment environment,
       Path data,
-      Room room,
-      LongSupplier indexedBytes,
-      Supplier<Loading> loading,
-      Consumer<Usage> planner) {
-    this.planner = planner;
+      Supplier<List<CollectionServices>> collections,
+      LongSupplier indexedBytes) {
     this.indexedBytes = indexedBytes;
-    this.loading = loading;
+
     this.environment = environment;
     this.data = data;
-    this.room = room;
+    this.collections = collections;
     Gauge.builder("freshet.heap.live.ratio", () -> liveShare)
         .description("The share of the heap that the collector cannot free")
         .register(environment.meters());
@@ -146,12 +142,13 @@ public final class ResourceWatch implements AutoCloseable {
     try {
       for (long samples = 0; ; samples++) {
         // Asked first, so that an index that has loaded is in the count.
-        Loading unfinished = loading.get();
+        List<CollectionServices> all = collections.get();
+        List<Loading> unfinished = all.stream().map(CollectionServices::loading).toList();
         long heapBytes = environment.heapBytes();
         ItemAccount now = new ItemAccount(ItemRoom.bytes(heapBytes), indexedBytes.getAsLong());
         if (samples % SAMPLES_PER_FOLDER_WALK == 0) {
           dataBytes = sizeOf(data);
-          planner.accept(usage(dataBytes, now));
+          tellPlanner(all, dataBytes, now);
         }
         liveShare = (double) liveHeap.sample() / heapBytes;
         memory =
@@ -172,14 +169,13 @@ public final class ResourceWatch implements AutoCloseable {
             environment.level().isSince06() && stopsEdits(free, diskRefuses)
                 ? Claim.CLAIM_EDITS
                 : disk.refused(Claim.CLAIM_ITEMS);
-        room.report(
+        RoomReport whole =
             now.report(memory)
                 .setDiskRefuses(diskRefuses)
                 .setItemBytes(
                     Math.clamp(HeapShare.ONE_ITEM.of(heapBytes), LEAST_ITEM_BYTES, MOST_ITEM_BYTES))
-                .setIsOpening(unfinished.isOpening())
-                .addAllShardsBehind(unfinished.behind())
-                .build());
+                .build();
+        shareOut(whole, all, unfinished);
         Thread.sleep(PERIOD);
       }
     } catch (InterruptedException closed) {
@@ -192,8 +188,62 @@ public final class ResourceWatch implements AutoCloseable {
     return freeBytes < DISK_RESERVE_BYTES * (refusedSoFar == Claim.CLAIM_EDITS ? MARGIN : 1);
   }
 
-  private Usage usage(long dataBytes, ItemAccount items) {
-    long searchBytes = sizeOf(data.resolve(ShardIndexes.FOLDER));
+  /**
+   * Each collection that is searched here may fill an equal part of the room, until the next
+   * report.
+   */
+  private void shareOut(RoomReport whole, List<CollectionServices> all, List<Loading> unfinished) {
+    long searched = Math.max(1, all.stream().filter(this::isSearchedHere).count());
+    for (int i = 0; i < all.size(); i++) {
+      all.get(i)
+          .shards()
+          .room()
+          .report(
+              whole.toBuilder()
+                  .setSlots(whole.getSlots() / searched)
+                  .setIsOpening(unfinished.get(i).isOpening())
+                  .addAllShardsBehind(unfinished.get(i).behind())
+                  .build());
+    }
+  }
+
+  private boolean isSearchedHere(CollectionServices collection) {
+    ClusterMap map = collection.control().view().map();
+    return map != null
+        && map.placements().stream().anyMatch(shard -> shard.search().contains(environment.self()));
+  }
+
+  /**
+   * The heap is not counted by collection, so it is taken to follow the size of the indexes' files.
+   */
+  private void tellPlanner(List<CollectionServices> all, long dataBytes, ItemAccount items) {
+    List<Long> search =
+        all.stream().map(each -> sizeOf(NodeSizes.searchFolder(data, each.id()))).toList();
+    long searchBytes = search.stream().mapToLong(Long::longValue).sum();
+    all.getFirst().control().uses(usage(dataBytes, searchBytes, items));
+    for (int i = 1; i < all.size(); i++) {
+      long staging =
+          NodeSizes.stagingByShard(data, all.get(i).id()).values().stream()
+              .mapToLong(Long::longValue)
+              .sum();
+      all.get(i)
+          .control()
+          .uses(
+              staging + search.get(i) == 0
+                  ? null
+                  : Usage.newBuilder()
+                      .setStagingDisk(staging)
+                      .setSearchDisk(search.get(i))
+                      .setSearchHeap(
+                          (long)
+                              ((double) items.heldBytes()
+                                  * search.get(i)
+                                  / Math.max(1, searchBytes)))
+                      .build());
+    }
+  }
+
+  private Usage usage(long dataBytes, long searchBytes, ItemAccount items) {
     return Usage.newBuilder()
         .setStagingDisk(Math.max(0, dataBytes - searchBytes))
         .setSearchDisk(searchBytes)

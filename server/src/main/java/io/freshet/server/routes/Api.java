@@ -43,43 +43,68 @@ public final class Api {
    * @param keys null on a node without credentials
    */
   public static List<Route> routes(
-      Backend backend,
+      Backends backends,
       WarmUp warmUp,
       @Nullable Keys keys,
       PrometheusMeterRegistry meters,
       Set<Role> roles) {
-    Commands commands = new Commands(backend);
+    Backend first = backends.first();
+    Commands commands = new Commands(first);
+    CollectionRouter status =
+        new CollectionRouter(backends, backend -> new StatusRoutes(backend, warmUp).routes());
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new NodeRoutes(backend, warmUp, meters).routes());
-    routes.addAll(new StatusRoutes(backend, warmUp).routes());
-    routes.addAll(new RecoveryRoutes(backend, keys).routes());
+    routes.addAll(new NodeRoutes(first, warmUp, meters).routes());
+    routes.addAll(new RecoveryRoutes(first, keys).routes());
+    routes.replaceAll(commands::guarded);
+    routes.addAll(status.plain());
     if (roles.contains(Role.GATEWAY)) {
-      List<Route> gateway = new ArrayList<>();
-      ReadTurns reads = new ReadTurns(backend.environment().loop());
-      gateway.addAll(new ChangeRoutes(backend, new OutcomeCounters(meters)).routes());
-      gateway.addAll(new SearchRoutes(backend, keys == null ? null : keys.cursorSeal()).routes());
-      gateway.addAll(new QueryRoutes(backend).routes());
-      gateway.addAll(new StagingRoutes(backend, reads).routes());
-      gateway.addAll(new ExplainRoutes(backend, reads).routes());
-      new FeedRoutes(backend, reads)
-          .routes()
-          .forEach(route -> gateway.add(route.provided(backend::requireOpen)));
-      gateway.addAll(new JobRoutes(backend).routes());
-      gateway.addAll(new ConfigRoutes(backend).routes());
-      gateway.addAll(new AuditRoutes(backend).routes());
-      gateway.addAll(new ErasureRoutes(backend).routes());
-      gateway.addAll(new ReleaseRoutes(backend).routes());
-      gateway.addAll(new ReloadRoutes(backend).routes());
-      gateway.addAll(new ClusterRoutes(backend.admin()).routes());
-      gateway.addAll(new UpgradeRoutes(backend.admin(), backend.sources()).routes());
-      gateway.addAll(new SourceRoutes(backend).routes());
-      gateway.addAll(new BackupRoutes(backend).routes());
-      gateway.addAll(new RestoreRoutes(backend, keys).routes());
-      gateway.addAll(new KeyRoutes(backend, keys).routes());
-      gateway.add(commands.revisions());
+      CollectionRouter router =
+          new CollectionRouter(backends, backend -> ofCollection(backend, keys));
+      List<Route> gateway = new ArrayList<>(router.plain());
+      ofCluster(backends, keys).forEach(route -> gateway.add(commands.guarded(route)));
+      gateway.addAll(router.named());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());
     }
+    routes.addAll(status.named());
+    return routes;
+  }
+
+  /** The routes that every collection has. */
+  private static List<Route> ofCollection(Backend backend, @Nullable Keys keys) {
+    Commands commands = new Commands(backend);
+    ReadTurns reads = new ReadTurns(backend.environment().loop());
+    List<Route> routes = new ArrayList<>();
+    routes.addAll(
+        new ChangeRoutes(backend, new OutcomeCounters(backend.environment().meters())).routes());
+    routes.addAll(new SearchRoutes(backend, keys == null ? null : keys.cursorSeal()).routes());
+    routes.addAll(new QueryRoutes(backend).routes());
+    routes.addAll(new StagingRoutes(backend, reads).routes());
+    routes.addAll(new ExplainRoutes(backend, reads).routes());
+    new FeedRoutes(backend, reads)
+        .routes()
+        .forEach(route -> routes.add(route.provided(backend::requireOpen)));
+    routes.addAll(new JobRoutes(backend).routes());
+    routes.addAll(new ConfigRoutes(backend).routes());
+    routes.addAll(new AuditRoutes(backend).routes());
+    routes.addAll(new ErasureRoutes(backend).routes());
+    routes.addAll(new ReleaseRoutes(backend).routes());
+    routes.addAll(new ReloadRoutes(backend).routes());
+    routes.add(new ClusterRoutes(backend.admin()).splits());
+    routes.addAll(new SourceRoutes(backend).routes());
+    routes.addAll(new BackupRoutes(backend).routes());
+    routes.addAll(new RestoreRoutes(backend, keys).routes());
+    routes.add(commands.revisions());
     return routes.stream().map(commands::guarded).toList();
+  }
+
+  /** A gateway's other routes. */
+  private static List<Route> ofCluster(Backends backends, @Nullable Keys keys) {
+    Backend first = backends.first();
+    List<Route> routes = new ArrayList<>();
+    routes.addAll(new ClusterRoutes(first.admin()).routes());
+    routes.addAll(new UpgradeRoutes(first.admin(), first.sources()).routes());
+    routes.addAll(new KeyRoutes(first, keys).routes());
+    return routes;
   }
 }

@@ -8,6 +8,7 @@ import io.freshet.consensus.Consensus;
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.control.Watermarks;
 import io.freshet.control.cut.CutClock;
@@ -25,6 +26,7 @@ import io.freshet.search.query.QueryCoordinator;
 import io.freshet.search.query.request.Sight;
 import io.freshet.server.erasure.Erasure;
 import io.freshet.server.http.Call;
+import io.freshet.server.security.Grant;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
 import io.freshet.staging.ShardBackups;
@@ -37,8 +39,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
-/** The parts of a node that routes call. */
+/** The parts of a node that routes call, for one collection. */
 public record Backend(
+    CollectionId collection,
     Environment environment,
     Consensus consensus,
     ClusterView view,
@@ -57,6 +60,10 @@ public record Backend(
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";
 
   public static final String CLOSED_BY_GAP = "searches and gets are closed";
+
+  public boolean isReachedBy(Grant grant) {
+    return grant.isAdmin() || collection.isDefault();
+  }
 
   /** The node's newest map. */
   public ClusterMap map() {

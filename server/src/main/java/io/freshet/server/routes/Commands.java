@@ -120,7 +120,7 @@ final class Commands {
   /** A command's own turn does not outdate its resend, unless a second would do something new. */
   private CompletableFuture<Void> requireCurrent(Call call, long turn, boolean isResend) {
     Revision named = call.revision();
-    String path = call.wholePath();
+    String path = CollectionRouter.plainPath(call.wholePath());
     boolean actsOnce = path.contains("/rollback") || ANSWER.matcher(path).matches();
     return (named == null || (isResend && !actsOnce))
         ? CompletableFuture.allOf()
@@ -128,7 +128,7 @@ final class Commands {
   }
 
   private CompletableFuture<Reply> revision(Call call) {
-    String path = requireNonNullElse(call.parameter("of"), "");
+    String path = CollectionRouter.plainPath(requireNonNullElse(call.parameter("of"), ""));
     Instant now = Instant.now();
     Matcher job = OF_A_JOB.matcher(path);
     return (job.matches()

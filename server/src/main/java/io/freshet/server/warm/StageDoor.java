@@ -12,6 +12,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Api;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Backends;
 import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.NodeCredentials;
@@ -69,7 +70,7 @@ final class StageDoor implements Closeable {
     Environment env = gateway.environment();
     List<Route> routes =
         Api.routes(
-            gateway,
+            new Backends(gateway),
             NOT_WAITING,
             null,
             new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),

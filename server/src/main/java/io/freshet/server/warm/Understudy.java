@@ -142,7 +142,7 @@ final class Understudy implements Closeable {
                   env.loop(),
                   () -> completedFuture(new Node(env, settings, cluster, _ -> {}, own))));
       nodes.add(node);
-      Backend backend = node.backend(env);
+      Backend backend = node.backend();
       backends.add(backend);
       parts.register(backend.sources()::close);
       backend.sources().start();

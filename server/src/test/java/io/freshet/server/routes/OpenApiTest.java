@@ -2,6 +2,7 @@ package io.freshet.server.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.control.CollectionId;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.security.Permission;
@@ -27,6 +28,7 @@ class OpenApiTest {
   void describesExactlyTheServedRoutesWithTheirRolesAndParameters() {
     Backend unused =
         new Backend(
+            CollectionId.DEFAULT,
             new World(1).node("a").environment(),
             null,
             null,
@@ -42,12 +44,14 @@ class OpenApiTest {
             null);
     List<String> served =
         Api.routes(
-                unused,
+                new Backends(unused),
                 new Warming(unused, null),
                 null,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                 EnumSet.allOf(Role.class))
             .stream()
+            // The file describes these once, at their plain paths.
+            .filter(route -> !route.path().startsWith("/v1/collections/{collection}/"))
             .map(OpenApiTest::describe)
             .toList();
     List<String> described = new ArrayList<>();

@@ -224,7 +224,7 @@ class PlantedDamageTest {
     await(() -> served("sound"));
     heldBytes = ItemRoom.bytes(environments.getFirst().heapBytes());
     Node node = nodes.getFirst();
-    node.backend(environments.getFirst())
+    node.backend()
         .rebuilds()
         .apply(Caller.YAML.replace("[taken_down]", "[taken_down, blocked]"))
         .join();

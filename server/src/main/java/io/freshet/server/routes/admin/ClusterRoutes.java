@@ -33,10 +33,14 @@ public final class ClusterRoutes {
             call -> admin.undrain(new NodeId(call.path("node"))).thenApply(_ -> draining(false))),
         Route.put(
             "/v1/copies",
-            call -> call.body().thenCompose(body -> setCopies(Bodies.read(body, Copies.class)))),
-        Route.put(
-            "/v1/shards",
-            call -> call.body().thenCompose(body -> split(Bodies.read(body, Shards.class)))));
+            call -> call.body().thenCompose(body -> setCopies(Bodies.read(body, Copies.class)))));
+  }
+
+  /** It concerns the admin's collection alone. */
+  public Route splits() {
+    return Route.put(
+        "/v1/shards",
+        call -> call.body().thenCompose(body -> split(Bodies.read(body, Shards.class))));
   }
 
   private static Reply draining(boolean draining) {
