@@ -148,7 +148,7 @@ Their authors and their testers, all of them models, noted these. They come from
 | | Without `provide.transaction.metadata`, a stall of over a second inside a transaction can show a new item before its takedown. An item that arrives after a takedown in another case shows for up to 200 ms |
 | | Inserts that another table can hide, and most events of tables whose key is not just the id, are no longer spread over several readers. Nobody has timed their backlogs |
 | | No older inference was deleted, since sources without `database` still need them. `ConnectOutages` and `TaskWatch` both poll Connect |
-| | A live write over HTTP to a group of PostgreSQL's own connector was not looked at. Where a group has a lookup and ids that ignore case, releasing the hold for a spelling also ends the wait for the lookup |
+| | Where a group has a lookup and ids that ignore case, releasing the hold for a spelling also ends the wait for the lookup |
 | Unreadable events | An event that leaves out the link to a parent who is not banned drops that link, so a later ban misses the item. A truncation of an unlisted table only asks. A delete can become final before its unreadable insert comes through another partition |
 | | `OutdatedLetters.completed` may let a truncated row stay if a replay races with the id's next item |
 | Full disks | With Kafka, an earlier edit can show a held item again until its takedown is staged: after a restart, in a lent partition, or past 100,000 waiting takedowns. Topics of children get no read-ahead |

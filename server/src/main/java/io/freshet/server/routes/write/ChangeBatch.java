@@ -102,7 +102,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   /** For bulk rows, the groups whose versions are places in a log, which no export knows. */
   private final Set<Integer> closedToBulk;
 
-  /** For live writes, the groups in which Debezium's next change would replace whatever came. */
+  /** For live writes, the groups in which a row's next change would replace whatever came. */
   private final Set<Integer> closedToLive;
 
   private final LineSplitter splitter = new LineSplitter(this::add);
@@ -144,7 +144,10 @@ final class ChangeBatch implements BulkTurns.Rows {
     closedToLive =
         configuration.groups().stream()
             .filter(group -> !bulk && level.isSince07())
-            .filter(group -> !group.many() && configuration.isOrderedByLog(group))
+            .filter(group -> !group.many())
+            .filter(group ->
+                configuration.isOrderedByLog(group)
+                    || (configuration.isFilledByTable(group) && configuration.valueCanHide(group)))
             .map(GroupSpec::id)
             .collect(Collectors.toSet());
     tokenPrefix = Fence.prefix(configuration.epoch());
@@ -338,11 +341,7 @@ final class ChangeBatch implements BulkTurns.Rows {
               + " is filled from PostgreSQL, and no bulk row can be ordered against its log");
     }
     if (closedToLive.contains(change.group()) && !change.deletes()) {
-      throw new InvalidInputException(
-          ("group %s is filled by Debezium with no version, so the row's next change would replace"
-                  + " this value. Change the row in the database, write to a group of your own, or"
-                  + " name a version that both writers share with the source's paths.version")
-              .formatted(groupOf(change).name()));
+      throw closedToLive(groupOf(change));
     }
     if (bulk
         && (change instanceof Change.Expect
@@ -352,6 +351,18 @@ final class ChangeBatch implements BulkTurns.Rows {
           "a bulk row needs a \"version\", or the request an as_of fence");
     }
     return line;
+  }
+
+  private InvalidInputException closedToLive(GroupSpec group) {
+    String text =
+        configuration.isFilledByTable(group)
+            ? "group %s is filled from PostgreSQL and can hide items, so the row's next change"
+                + " would lift a takedown that came this way. Change the row in the database, or"
+                + " write to a group of your own"
+            : "group %s is filled by Debezium with no version, so the row's next change would replace"
+                + " this value. Change the row in the database, write to a group of your own, or"
+                + " name a version that both writers share with the source's paths.version";
+    return new InvalidInputException(text.formatted(group.name()));
   }
 
   /**
