@@ -14,6 +14,7 @@ import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -287,6 +288,11 @@ public final class Consensus {
   /** Whether writes to the log end in errors, or do not end. */
   public boolean isDiskFailing() {
     return log.isFailing();
+  }
+
+  /** For how long the write to the log that is under way has at least lasted. */
+  public Duration writeWait() {
+    return log.writeWait();
   }
 
   /** What is wrong with each store that is failing or damaged. */

@@ -15,6 +15,7 @@ import io.freshet.consensus.wire.LogRecord;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.micrometer.core.instrument.Counter;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -365,6 +366,11 @@ final class SharedLog {
           Limits.TICK.multipliedBy(HUNG_TICKS).toSeconds());
       failing = true;
     }
+  }
+
+  /** For how long the batch on its way has at least waited for the disk. */
+  Duration writeWait() {
+    return Limits.TICK.multipliedBy(Math.max(0, writingTicks - 1));
   }
 
   /** Whether writes to the log end in errors, or do not end. */

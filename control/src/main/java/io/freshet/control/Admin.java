@@ -78,6 +78,9 @@ public interface Admin {
   /** The copies on live nodes that have not caught up, in words, as the control leader sees it. */
   CompletableFuture<List<String>> missingCopies();
 
+  /** Names the slow nodes, slow disks and lossy links. The cluster works around all of these. */
+  CompletableFuture<List<String>> warnings();
+
   /** Answers at once, from what this node knows. */
   ControlStatus status();
 }

@@ -10,7 +10,8 @@ import java.util.Set;
  * @param url where clients reach it
  * @param alive whether the control group has heard from it lately; a hint, never a proof
  * @param speed how fast one of its cores is, in a unit that all nodes share; 0 if that is not known
- * @param slow whether it is much slower than most nodes
+ * @param slow whether its cores are much slower than most, or its host or other programs have
+ *     lately taken much more of them. At most a third of the nodes are
  * @param hasBadDisk whether its disk has lately been full, failed or hung
  */
 public record NodeInfo(

@@ -2,6 +2,7 @@ package io.freshet.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
 import io.freshet.consensus.Replica;
@@ -13,11 +14,14 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.Workers;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,6 +41,9 @@ final class TestCluster {
 
   /** The shards whose heads cannot be read. */
   final Set<Integer> leaderless = new HashSet<>();
+
+  /** What some nodes are left of their cores. */
+  final Map<String, Double> cpuShares = new HashMap<>();
 
   boolean networked;
 
@@ -88,7 +95,8 @@ final class TestCluster {
     restart(name);
   }
 
-  private void start(String name, NodeSettings node, Environment env) {
+  private void start(String name, NodeSettings node, Environment given) {
+    Environment env = withCpuShare(name, given);
     Control control = new Control(env, new Consensus(env), node, settings, TestCluster::validate);
     control.recoverCutFrom(shard -> {
       if (leaderless.contains(shard)) {
@@ -109,6 +117,25 @@ final class TestCluster {
                     env.loop()
                         .schedule(
                             SEARCH_CATCH_UP, () -> control.searchReady(shard.shard(), true))));
+  }
+
+  private Environment withCpuShare(String name, Environment env) {
+    Workers workers =
+        Reflection.newProxy(
+            Workers.class,
+            (_, method, arguments) ->
+                method.getName().equals("cpuShare")
+                    ? cpuShares.getOrDefault(name, 1.0)
+                    : method.invoke(env.workers(), arguments));
+    return new Environment(
+        env.loop(),
+        workers,
+        env.rpc(),
+        env.disk(),
+        env.memory(),
+        env.meters(),
+        env.defences(),
+        env.level());
   }
 
   private static void validate(Configuration configuration) {

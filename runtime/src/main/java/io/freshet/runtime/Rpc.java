@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -122,6 +123,11 @@ public interface Rpc {
 
   /** Whether the peer is reached only through a third node. Call it on the loop. */
   boolean isDetoured(NodeId peer);
+
+  /** The share of the packets sent to a peer that were lately lost, for each with 1% or more. */
+  default Map<NodeId, Double> packetLoss() {
+    return Map.of();
+  }
 
   <M extends MessageLite> void listen(Signal<M> signal, BiConsumer<NodeId, M> handler);
 

@@ -22,8 +22,13 @@ public interface Workers {
 
   int cores();
 
-  /** How fast one core has lately been, in a unit that all nodes share; 0 if that is not known. */
+  /** How fast one core is, in a unit that all nodes share; 0 if that is not known. */
   default int speed() {
     return 0;
+  }
+
+  /** How much of its cores the machine's host and other programs have lately left it, up to 1. */
+  default double cpuShare() {
+    return 1;
   }
 }

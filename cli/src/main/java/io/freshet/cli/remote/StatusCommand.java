@@ -53,6 +53,7 @@ public final class StatusCommand extends RemoteCommand {
                 status.path("shards").size(),
                 status.path("configuration").asLong()));
     status.path("problems").forEach(problem -> say("  ! " + problem.asString()));
+    status.path("warnings").forEach(warning -> say("  Warning: " + warning.asString()));
     for (JsonNode source : status.path("sources")) {
       for (JsonNode note : source.path("notes")) {
         say("  Note on source %s: %s".formatted(source.path("name").asString(), note.asString()));

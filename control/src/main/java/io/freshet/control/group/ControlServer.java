@@ -171,6 +171,7 @@ public final class ControlServer {
 
       case MISSING_COPIES ->
           completedFuture(reply.addAllMissingCopies(leader.missingCopies()).build());
+      case WARNINGS -> completedFuture(reply.addAllWarnings(leader.warnings()).build());
       case DELTAS_AFTER ->
           leader.read(
               state -> reply.addAllDeltas(state.deltasAfter(request.getDeltasAfter())).build());

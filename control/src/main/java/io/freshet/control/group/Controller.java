@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final int TICKS_BETWEEN_CALLS = 4;
+  private static final int TICKS_BETWEEN_HANDOVERS = 100;
 
   /** Every node applies every delta, so a large fleet gathers its news for longer. */
   private static final int MEMBERS_A_TICK_BETWEEN_PLANS = 200;
@@ -109,6 +110,10 @@ final class Controller {
     return MissingCopies.of(machine.layout(), roster.heartbeats(), Layout.reportWithLag(replica));
   }
 
+  List<String> warnings() {
+    return Warnings.of(machine.layout(), roster.heartbeats());
+  }
+
   long oldestVersion() {
     return roster.oldestVersion();
   }
@@ -174,6 +179,9 @@ final class Controller {
     if (ticks % TICKS_BETWEEN_CALLS == 0) {
       callSilentNodes();
     }
+    if (ticks % TICKS_BETWEEN_HANDOVERS == 0) {
+      handOverIfSlow();
+    }
     if (planning
         || ticks - plannedAtTick
             < machine.layout().members().size() / MEMBERS_A_TICK_BETWEEN_PLANS) {
@@ -184,6 +192,19 @@ final class Controller {
         || !controllers.equals(Layout.report(replica.members()))
         || machine.layout().version() != plannedVersion) {
       plan();
+    }
+  }
+
+  private void handOverIfSlow() {
+    Layout layout = machine.layout();
+    Member self = layout.members().get(env.self().address());
+    if (self != null && self.getSlow()) {
+      controllers.getVotersList().stream()
+          .filter(layout.controllers().getWantedList()::contains)
+          .filter(node -> layout.isReady(node) && !layout.member(node).getSlow())
+          .findFirst()
+          .ifPresent(
+              node -> Futures.guard(env.loop(), replica.transferLeadership(new NodeId(node))));
     }
   }
 

@@ -61,6 +61,7 @@ final class Roster {
 
   private final NavigableMap<String, Contact> contacts = new TreeMap<>();
   private final Growth growth = new Growth();
+  private final SlowNodes slowNodes;
   private boolean usageChanged;
   private long now;
   private long patience;
@@ -68,6 +69,7 @@ final class Roster {
 
   /** Every node starts as the layout has it, and with its full time to be heard. */
   Roster(Layout layout) {
+    slowNodes = new SlowNodes(layout.members().values());
     layout.members().forEach((node, member) -> contact(node).alive = member.getAlive());
     layout.controllers().getWantedList().forEach(this::contact);
     setPatience(layout);
@@ -129,20 +131,23 @@ final class Roster {
   }
 
   private static Heartbeat newsIn(Heartbeat beat) {
-    Heartbeat.Builder news = beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard();
+    Heartbeat.Builder news = beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard().clearCondition();
     beat.getCollectionsMap().forEach((number, own) -> news.putCollections(number, newsIn(own)));
     return news.build();
   }
 
   /**
    * Lets a tick pass, and says whether a plan is due: a node became dead, steady, lost or due to be
-   * forgotten, or the data has changed in size.
+   * forgotten, a mark of slowness has changed, or the data has changed in size.
    */
   boolean tick(Layout layout) {
     now++;
     setPatience(layout);
     long grace = grace(layout);
     boolean changed = growth.tick();
+    if (slowNodes.isDue(TICK.multipliedBy(now), contacts.size())) {
+      changed |= judgeSpeeds();
+    }
     if (now % USAGE_TICKS == 0) {
       changed |= usageChanged;
       usageChanged = false;
@@ -160,6 +165,10 @@ final class Roster {
               : silence == grace || silence == GRACES_UNTIL_FORGOTTEN * grace + 1;
     }
     return changed;
+  }
+
+  private boolean judgeSpeeds() {
+    return slowNodes.judge(TICK.multipliedBy(now), heartbeats().values());
   }
 
   /** Such a node needs time to find another. */
@@ -223,11 +232,9 @@ final class Roster {
   /** How the layout's members differ from what has been heard. */
   Delta news(Layout layout) {
     Delta.Builder news = layout.change();
-    Speeds speeds =
-        new Speeds(
-            layout.shards().isEmpty()
-                ? heartbeats().values().stream().map(Heartbeat::getSelf).toList()
-                : layout.members().values());
+    if (layout.shards().isEmpty()) {
+      judgeSpeeds(); // The first placement cannot wait for the next period.
+    }
     List<Member> members = new ArrayList<>();
     contacts.forEach((node, contact) -> {
       Member known = layout.members().get(node);
@@ -238,9 +245,9 @@ final class Roster {
       Member.Builder next =
           described.toBuilder().setAlive(contact.alive).setDraining(layout.isDrained(node));
       if (known != null) {
-        next.setSpeed(Speeds.settle(known.getSpeed(), next.getSpeed())).setSlow(known.getSlow());
+        next.setSpeed(Speeds.settle(known.getSpeed(), next.getSpeed()));
       }
-      members.add(next.setSlow(speeds.isSlow(next.build())).build());
+      members.add(next.setSlow(slowNodes.isSlow(node)).build());
       if (layout.configuration().isEmpty()
           && contact.last != null
           && !contact.last.getFirstConfiguration().isEmpty()) {

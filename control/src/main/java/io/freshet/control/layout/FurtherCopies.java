@@ -150,8 +150,8 @@ public final class FurtherCopies {
       return false;
     }
     return isSpare(member)
-        || (!member.getSlow()
-            && others.stream().filter(node -> !layout.member(node).getSlow()).count()
+        || (!speeds.isSlowForGood(member)
+            && others.stream().filter(node -> !speeds.isSlowForGood(layout.member(node))).count()
                 < required - 1);
   }
 

@@ -239,14 +239,17 @@ final class ShardPlanner {
   }
 
   /**
-   * Prefers the replica whose node would lead the least for its cores and their speed, and counts
-   * the choice.
+   * Prefers the replica whose node is not slow, and would lead the least for its cores and their
+   * speed. Counts the choice.
    */
   private Copies withLeastBusyLeader(Copies copies) {
     List<String> wanted = new ArrayList<>(copies.getWantedList());
     if (layout.shards().isEmpty()
         || (Layout.isSettled(copies) && seen.steady().containsAll(wanted))) {
-      String leader = Collections.min(wanted, Comparator.comparingDouble(this::burdenOfLeading));
+      String leader =
+          Collections.min(
+              wanted,
+              Comparator.comparing(this::isSlow).thenComparingDouble(this::burdenOfLeading));
       if (layout.shards().isEmpty() || isWorthATransfer(wanted.getFirst(), leader)) {
         Collections.swap(wanted, 0, wanted.indexOf(leader));
       }
@@ -256,8 +259,13 @@ final class ShardPlanner {
   }
 
   private boolean isWorthATransfer(String from, String to) {
-    return leads.getOrDefault(to, 0) < leads.getOrDefault(from, 0)
+    return (isSlow(from) && !isSlow(to))
+        || leads.getOrDefault(to, 0) < leads.getOrDefault(from, 0)
         || burdenOfLeading(to) * WORTH_A_TRANSFER < burdenOfLeading(from);
+  }
+
+  private boolean isSlow(String node) {
+    return layout.member(node).getSlow();
   }
 
   private double burdenOfLeading(String node) {

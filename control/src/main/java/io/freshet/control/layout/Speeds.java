@@ -33,7 +33,7 @@ public final class Speeds {
   }
 
   /** A node whose speed is not known counts as typical. */
-  double relative(Member member) {
+  public double relative(Member member) {
     return member.getSpeed() == 0 ? 1 : (double) member.getSpeed() / median;
   }
 
@@ -51,8 +51,13 @@ public final class Speeds {
     return Comparator.comparingDouble(this::relative).reversed();
   }
 
-  /** Whether a node should be marked as slow from now on. */
-  public boolean isSlow(Member member) {
-    return relative(member) < (member.getSlow() ? SLOW_UNTIL : SLOW_BELOW);
+  /** Whether its cores are reason enough to mark a node as slow, or to keep its mark. */
+  public boolean hasSlowCores(Member member, boolean isMarked) {
+    return relative(member) < (isMarked ? SLOW_UNTIL : SLOW_BELOW);
+  }
+
+  /** Data moves only for this. What a host or a neighbour takes may end before a copy is made. */
+  boolean isSlowForGood(Member member) {
+    return member.getSlow() && hasSlowCores(member, true);
   }
 }

@@ -235,10 +235,13 @@ final class Spread {
 
   /** Slow machines get their first data in turn, or the last shards would have no other. */
   private double turn(String node) {
-    boolean holdsData = role == Role.STAGING || role == Role.SEARCH;
-    return holdsData && load(node) == 0
+    return holdsData() && load(node) == 0
         ? OtherDuties.burden(layout.member(node), role)
         : burden(node, load(node));
+  }
+
+  private boolean holdsData() {
+    return role == Role.STAGING || role == Role.SEARCH;
   }
 
   /**
@@ -247,7 +250,8 @@ final class Spread {
    */
   private double burden(String node, int load) {
     Member member = layout.member(node);
-    return (load / speeds.size(member) + 1) * (member.getSlow() ? BURDEN_IF_SLOW : BURDEN)
+    boolean slow = holdsData() ? speeds.isSlowForGood(member) : member.getSlow();
+    return (load / speeds.size(member) + 1) * (slow ? BURDEN_IF_SLOW : BURDEN)
         + OtherDuties.burden(member, role);
   }
 

@@ -408,6 +408,16 @@ public final class AdminClient implements Admin {
   }
 
   @Override
+  public CompletableFuture<List<String>> warnings() {
+    if (!env.level().isSince07()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return Futures.onLoop(
+            env.loop(), () -> link.call(Request.newBuilder().setWarnings(true), STATUS_LIMIT))
+        .thenApply(Reply::getWarningsList);
+  }
+
+  @Override
   public ControlStatus status() {
     Layout layout = local.latest();
     NodeId leader = link.recentLeader();

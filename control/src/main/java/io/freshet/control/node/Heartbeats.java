@@ -37,6 +37,7 @@ public final class Heartbeats {
   private final LongSupplier incarnation;
   private final Consensus consensus;
   private final DiskWatch disk;
+  private final Conditions conditions;
   private final Map<Long, CopyReports> copies = new TreeMap<>();
 
   private long beats;
@@ -64,6 +65,7 @@ public final class Heartbeats {
     String address = env.self().address();
     disk =
         new DiskWatch(env, consensus::isDiskFailing, () -> local.latest().runsConnector(address));
+    conditions = new Conditions(env, consensus::writeWait);
     self =
         Member.newBuilder()
             .setAddress(address)
@@ -148,6 +150,10 @@ public final class Heartbeats {
       if (own.getSerializedSize() > 0) {
         beat.putCollections(part.id().number(), own);
       }
+    }
+    // A leader of release 0.6.0 would take each change of it for news, and plan again.
+    if (env.level().isSince07()) {
+      beat.setCondition(conditions.latest());
     }
     return Request.newBuilder()
         .addAllCarried(deputy.takeUnsent())

@@ -74,6 +74,48 @@ class FleetLayoutTest extends ModelFleet {
   }
 
   @Test
+  void starvedMachinesLoseTheirDutiesButNoDataMovesAndNothingReturns() {
+    calm = true;
+    items = 1_000_000;
+    start(49, 0);
+    layout =
+        layout.with(
+            layout
+                .change()
+                .setControllers(Copies.newBuilder().addAllWanted(List.of("n0", "n1", "n2")))
+                .build());
+    converge();
+    Map<String, Long> staging = stagingLoads();
+    Map<String, Long> search = searchLoads();
+    List<String> starved =
+        List.of(leaders().getFirst(), Layout.keepers(layout.epochs().getFirst()).getFirst());
+
+    setSlow(starved, true);
+    converge();
+    List<String> relieving = leaders();
+
+    assertThat(relieving).doesNotContainAnyElementsOf(starved);
+    assertThat(layout.epochs().getFirst().getEnding()).isTrue();
+    assertThat(stagingLoads()).isEqualTo(staging);
+    assertThat(searchLoads()).isEqualTo(search);
+    setSlow(starved, false);
+    converge();
+    assertThat(leaders()).isEqualTo(relieving);
+  }
+
+  private List<String> leaders() {
+    return layout.shards().stream().map(shard -> shard.getStaging().getWanted(0)).toList();
+  }
+
+  private void setSlow(List<String> nodes, boolean slow) {
+    for (String node : nodes) {
+      layout =
+          layout.with(
+              layout.change().addMembers(layout.member(node).toBuilder().setSlow(slow)).build());
+    }
+  }
+
+  @Test
   void noiseChangesNoPublishedSpeed() {
     assertThat(IntStream.of(800, 1250).map(measured -> Speeds.settle(1000, measured)))
         .containsOnly(1000);
@@ -235,7 +277,8 @@ class FleetLayoutTest extends ModelFleet {
             layout.with(
                 layout
                     .change()
-                    .addMembers(member.toBuilder().setSlow(speeds.isSlow(member)))
+                    .addMembers(
+                        member.toBuilder().setSlow(speeds.hasSlowCores(member, member.getSlow())))
                     .build()));
   }
 

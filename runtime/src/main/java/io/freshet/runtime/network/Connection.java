@@ -58,6 +58,7 @@ final class Connection extends ByteToMessageDecoder {
   private int silentTicks;
   private int owingTicks;
   private int idleTicks;
+  private PacketLoss.Counts packets = PacketLoss.Counts.NONE;
 
   Connection(Channel channel, Loop loop, Owner owner) {
     this.channel = channel;
@@ -73,6 +74,12 @@ final class Connection extends ByteToMessageDecoder {
 
   SocketAddress remoteAddress() {
     return channel.remoteAddress();
+  }
+
+  PacketLoss.Counts packetsSinceLast() {
+    PacketLoss.Counts before = packets;
+    packets = PacketLoss.Counts.of(channel, before);
+    return packets.since(before);
   }
 
   boolean isClosed() {

@@ -74,6 +74,12 @@ final class Link implements Connection.Owner {
     return bytes;
   }
 
+  void countPackets(PacketLoss loss) {
+    if (current != null) {
+      loss.add(peer, current.packetsSinceLast());
+    }
+  }
+
   /** Whether forgetting the link would change nothing. */
   boolean isUnused() {
     return current == null && dial == null && loop.nanoTime() - redialAt >= 0;

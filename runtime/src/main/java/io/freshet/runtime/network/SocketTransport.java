@@ -44,6 +44,7 @@ public final class SocketTransport implements Transport {
   private final MeterRegistry meters;
   private final Map<String, Counter> sentByMethod = new HashMap<>();
   private final Map<Key, Link> links = new HashMap<>();
+  private final PacketLoss loss = new PacketLoss();
   private final long run = new SecureRandom().nextLong();
   private long dials;
   private String cluster = "";
@@ -101,6 +102,17 @@ public final class SocketTransport implements Transport {
   public void deliverTo(Receiver receiver) {
     this.receiver = receiver;
     loop.repeat(Connection.TICK, this::tick);
+    loop.repeat(PacketLoss.PERIOD, this::countPackets);
+  }
+
+  private void countPackets() {
+    links.values().forEach(link -> link.countPackets(loss));
+    loss.endPeriod();
+  }
+
+  @Override
+  public Map<NodeId, Double> packetLoss() {
+    return loss.lossy();
   }
 
   @Override

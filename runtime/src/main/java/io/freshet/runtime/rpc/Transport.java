@@ -3,6 +3,7 @@ package io.freshet.runtime.rpc;
 import com.google.protobuf.MessageLite;
 import io.freshet.runtime.NodeId;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Moves messages between nodes, without any promise that they arrive. Use it on the loop. */
@@ -35,6 +36,11 @@ public interface Transport {
         ? null
         : "%s belongs to cluster %s, and %s to cluster %s; to move a node, empty its data folder"
             .formatted(one, cluster, other, otherCluster);
+  }
+
+  /** See {@link io.freshet.runtime.Rpc#packetLoss}. */
+  default Map<NodeId, Double> packetLoss() {
+    return Map.of();
   }
 
   /** Starts delivering. It is called once, before anything is sent. */

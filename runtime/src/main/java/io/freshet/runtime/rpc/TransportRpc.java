@@ -201,6 +201,11 @@ public final class TransportRpc implements Rpc, Transport.Receiver {
   }
 
   @Override
+  public Map<NodeId, Double> packetLoss() {
+    return transport.packetLoss();
+  }
+
+  @Override
   public boolean isDetoured(NodeId peer) {
     return detours.hasCarrier(peer);
   }

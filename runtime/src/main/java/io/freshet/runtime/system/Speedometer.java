@@ -5,8 +5,8 @@ import java.util.Random;
 import java.util.zip.Deflater;
 
 /**
- * Measures how fast one core of this machine works: the best time for a fixed task, less the share
- * that the machine's host takes away.
+ * Measures how fast one core of this machine can work: the best time for a fixed task. How much of
+ * its cores the node gets is the {@link CpuShare}.
  *
  * <p>The task is native code, so it is as fast before the JIT has run as after. Only its best time
  * counts, because a node's own load slows the other thread of the same core. If that counted, work
@@ -19,13 +19,10 @@ final class Speedometer {
   private static final int TASK_BYTES = 32 << 10;
   private static final int FIRST_TASKS = 100;
   private static final int TASKS_A_PERIOD = 2;
-  private static final int PERIODS_A_LOOK_AT_THE_HOST = 15;
 
   private final byte[] text = new byte[TASK_BYTES];
   private final byte[] packed = new byte[TASK_BYTES];
-  private final StolenTime stolen = new StolenTime();
   private long bestNanos = Long.MAX_VALUE;
-  private long periods;
   private volatile int speed;
 
   /** Measures for some tens of milliseconds. */
@@ -51,10 +48,7 @@ final class Speedometer {
     for (int i = 0; i < tasks; i++) {
       bestNanos = Math.min(bestNanos, timeTask());
     }
-    if (periods++ % PERIODS_A_LOOK_AT_THE_HOST == 0) {
-      stolen.sample();
-    }
-    speed = (int) Math.max(1, stolen.shareGiven() * 1e9 / bestNanos);
+    speed = (int) Math.max(1, 1e9 / bestNanos);
   }
 
   private long timeTask() {

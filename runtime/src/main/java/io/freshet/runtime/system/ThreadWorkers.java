@@ -22,6 +22,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
 
   private final Loop loop;
   private final Speedometer speedometer = new Speedometer();
+  private final CpuShare cpuShare = new CpuShare();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
   private final DiskWaits diskWaits = new SampledDiskWaits();
@@ -33,6 +34,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     this.loop = loop;
     Executor sampler = serial("speedometer");
     loop.execute(() -> loop.repeat(Speedometer.PERIOD, () -> sampler.execute(speedometer::sample)));
+    loop.execute(() -> loop.repeat(CpuShare.PERIOD, () -> sampler.execute(cpuShare::sample)));
   }
 
   @Override
@@ -70,6 +72,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public int speed() {
     return speedometer.speed();
+  }
+
+  @Override
+  public double cpuShare() {
+    return cpuShare.share();
   }
 
   @Override

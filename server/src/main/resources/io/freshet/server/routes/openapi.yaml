@@ -1570,6 +1570,7 @@ components:
         healthy: {type: boolean}
         partial: {type: boolean, description: The items and groups leave out a shard that did not answer or changes that a new leader cannot date.}
         problems: {$ref: "#/components/schemas/Names"}
+        warnings: {type: array, items: {type: string}, description: "Slow nodes, slow disks and links that lose packets. They leave the cluster healthy."}
         cluster: {type: string}
         configuration: {type: integer}
         items: {type: integer}

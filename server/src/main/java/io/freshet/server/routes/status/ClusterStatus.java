@@ -37,12 +37,14 @@ import org.jspecify.annotations.Nullable;
  * @param healthy whether there are no problems
  * @param partial whether a shard did not answer, so that the items and groups leave it out, or
  *     cannot tell how far behind it is
+ * @param warnings what works badly, and leaves the cluster healthy
  * @param configuration the version in force; 0 if there is none
  */
 record ClusterStatus(
     boolean healthy,
     boolean partial,
     List<String> problems,
+    List<String> warnings,
     String cluster,
     long configuration,
     long items,
@@ -115,6 +117,7 @@ record ClusterStatus(
         false,
         true,
         Stream.concat(ownProblems.stream(), Stream.of(why)).toList(),
+        List.of(),
         "",
         0,
         0,
@@ -137,6 +140,7 @@ record ClusterStatus(
       Splitting splitting,
       List<String> ownProblems,
       List<String> missingCopies,
+      List<String> warnings,
       List<Optional<Staging.ShardStatus>> statuses,
       @Nullable List<SourceStatus> sources,
       List<AuditStatus> sourceAudits) {
@@ -197,6 +201,7 @@ record ClusterStatus(
         problems.isEmpty(),
         answered.size() < statuses.size() || !undated.isEmpty(),
         problems,
+        warnings,
         map.clusterId(),
         configuration == null ? 0 : configuration.version(),
         answered.stream().mapToLong(Staging.ShardStatus::items).sum(),

@@ -65,7 +65,9 @@ public final class StatusRoutes {
                         .flatMap(List::stream)
                         .toList());
     var erasure = backend.attempt(backend.erasure().problems());
-    return CompletableFuture.allOf(erasure, causes, splitting, copies, shards, sources, audits)
+    var warnings = backend.attempt(backend.admin().warnings());
+    return CompletableFuture.allOf(
+            warnings, erasure, causes, splitting, copies, shards, sources, audits)
         .thenApplyAsync(
             _ ->
                 Reply.value(
@@ -83,6 +85,7 @@ public final class StatusRoutes {
                                     erasure.join().orElse(List.of()).stream()),
                                 OversizedGroups.problems(map, shards.join(), call.grant()))
                             .toList(),
+                        warnings.join().orElse(List.of()),
                         shards.join(),
                         sources.join().orElse(null),
                         audits.join().orElse(List.of()))),

@@ -64,7 +64,7 @@ function deadLetters(status) {
 function health(status) {
   const verdict = status.healthy ? styled("good", "Healthy") : styled("bad", "Not healthy");
   const summary = `${counted(status, status.items, "items")} · ${status.nodes.length} nodes · ${status.shards.length} shards`;
-  const problems = status.problems.map((problem) => h("li", {}, problem));
+  const problems = [...status.problems, ...(status.warnings ?? [])].map((problem) => h("li", {}, problem));
   return card(verdict, `${summary} · configuration ${status.configuration}`, problems.length ? h("ul", {}, problems) : null);
 }
 

@@ -1,0 +1,126 @@
+package io.freshet.control.group;
+
+import io.freshet.control.layout.Speeds;
+import io.freshet.control.wire.Heartbeat;
+import io.freshet.control.wire.Member;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides which nodes are marked as slow: those whose cores are much slower than most, and those
+ * that are left a much smaller share of their cores. See journal/slow-nodes.md.
+ *
+ * <p>A node that has been relieved may look well for that reason alone. So a mark outlasts its
+ * cause, and twice as long each time that it returns.
+ */
+final class SlowNodes {
+  private static final double STARVED_BELOW = 0.75;
+  private static final double STARVED_UNTIL = 0.85;
+  private static final Duration FIRST_HOLD = Duration.ofSeconds(30);
+  private static final int MOST_DOUBLINGS = 5;
+  private static final Duration MEMORY = Duration.ofMinutes(30);
+
+  /** Each shard needs a copy that is not marked, to take over from those that are. */
+  private static final int NODES_A_MARK = 3;
+
+  /** Every node applies each change of the marks, so a large fleet gathers them for longer. */
+  private static final Duration PERIOD_FOR_A_NODE = Duration.ofMillis(40);
+
+  private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+
+  /** The times that a node has been marked, beyond the first, and when it last looked slow. */
+  private record History(int returns, Duration seenAt) {}
+
+  private final Set<String> marked = new HashSet<>();
+  private final Map<String, History> histories = new HashMap<>();
+  private Duration judgedAt = Duration.ZERO;
+
+  /** A new control leader goes on from the marks of the last one. */
+  SlowNodes(Collection<Member> members) {
+    members.stream()
+        .filter(Member::getSlow)
+        .forEach(member -> mark(member.getAddress(), Duration.ZERO));
+  }
+
+  boolean isSlow(String node) {
+    return marked.contains(node);
+  }
+
+  boolean isDue(Duration now, int members) {
+    Duration waited = now.minus(judgedAt);
+    return waited.compareTo(SHORTEST_PERIOD) >= 0
+        && waited.compareTo(PERIOD_FOR_A_NODE.multipliedBy(members)) >= 0;
+  }
+
+  /**
+   * Says whether any mark has changed.
+   *
+   * @param now how long this leader has led
+   * @param beats the last one of each live node
+   */
+  boolean judge(Duration now, Collection<Heartbeat> beats) {
+    judgedAt = now;
+    Set<String> before = Set.copyOf(marked);
+    Speeds speeds = new Speeds(beats.stream().map(Heartbeat::getSelf).toList());
+    double usual = usualShare(beats);
+    List<String> worstFirst =
+        beats.stream()
+            .filter(beat -> looksSlow(beat, speeds, usual))
+            .sorted(
+                Comparator.comparingDouble(
+                        (Heartbeat beat) -> share(beat) * speeds.relative(beat.getSelf()))
+                    .thenComparing(SlowNodes::address))
+            .map(SlowNodes::address)
+            .toList();
+    worstFirst.stream().filter(marked::contains).forEach(node -> mark(node, now));
+    marked.removeIf(node -> hasLapsed(node, now));
+    for (String node : worstFirst) {
+      if (marked.size() < Math.max(1, beats.size() / NODES_A_MARK)) {
+        mark(node, now);
+      }
+    }
+    histories.values().removeIf(history -> now.minus(history.seenAt()).compareTo(MEMORY) > 0);
+    return !marked.equals(before);
+  }
+
+  /** The median of the shares of their cores that the nodes are left. */
+  static double usualShare(Collection<Heartbeat> beats) {
+    double[] shares = beats.stream().mapToDouble(SlowNodes::share).sorted().toArray();
+    return shares.length == 0 ? 1 : shares[shares.length / 2];
+  }
+
+  static double share(Heartbeat beat) {
+    return 1 - beat.getCondition().getLostCpuPercent() / 100.0;
+  }
+
+  private boolean looksSlow(Heartbeat beat, Speeds speeds, double usual) {
+    boolean isMarked = marked.contains(address(beat));
+    return share(beat) < usual * (isMarked ? STARVED_UNTIL : STARVED_BELOW)
+        || speeds.hasSlowCores(beat.getSelf(), isMarked);
+  }
+
+  private void mark(String node, Duration now) {
+    History earlier = histories.get(node);
+    int added = marked.add(node) ? 1 : 0;
+    histories.put(node, new History(earlier == null ? 0 : earlier.returns() + added, now));
+  }
+
+  private boolean hasLapsed(String node, Duration now) {
+    History history = histories.get(node);
+    return history == null
+        || now.minus(history.seenAt())
+                .compareTo(
+                    FIRST_HOLD.multipliedBy(1L << Math.min(MOST_DOUBLINGS, history.returns())))
+            > 0;
+  }
+
+  private static String address(Heartbeat beat) {
+    return beat.getSelf().getAddress();
+  }
+}

@@ -1,0 +1,55 @@
+package io.freshet.runtime.system;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The share of its cores that this node has lately been left, by the host of its virtual machine
+ * and by other programs. The node's own load must not lower it, or work would chase the idle
+ * machines round the fleet (journal/slow-nodes.md).
+ */
+final class CpuShare {
+  static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /** So the last 20 s weigh two thirds, and a grave loss shows sooner than a slight one. */
+  private static final double WEIGHT_OF_A_PERIOD = 0.1;
+
+  /** A network's tunnels and a mesh's proxies do up to so much for each second of the node's. */
+  private static final double WORK_ON_ITS_BEHALF = 0.5;
+
+  private final CpuCounters counters = new CpuCounters(Path.of("/proc"));
+  private volatile double share = 1;
+
+  /** From 0 to 1. */
+  double share() {
+    return share;
+  }
+
+  /** One thread calls it, once a {@link #PERIOD}. Without Linux's counters the share stays 1. */
+  void sample() {
+    try {
+      add(counters.next());
+    } catch (IOException notLinux) {
+      share = 1;
+    }
+  }
+
+  void add(CpuCounters.Period period) {
+    if (period.all() > 0) {
+      share += WEIGHT_OF_A_PERIOD * (shareIn(period) - share);
+    }
+  }
+
+  /**
+   * Other programs count only as far as they both fill the cores and keep the node waiting. Its
+   * threads also wait for each other, and a program of low priority fills cores at no cost.
+   */
+  private static double shareIn(CpuCounters.Period period) {
+    double others = Math.max(0, period.busy() - (1 + WORK_ON_ITS_BEHALF) * period.ran());
+    double wanted = period.ran() + period.waited();
+    double served = wanted == 0 ? 1 : period.ran() / wanted;
+    double given = 1 - period.stolen() / period.all();
+    return Math.clamp(Math.max(given - others / period.all(), given * served), 0, 1);
+  }
+}
