@@ -92,7 +92,8 @@ final class Warnings {
             }));
     List<String> lines = new ArrayList<>();
     while (!links.isEmpty()) {
-      var worst = Collections.max(links.entrySet(), Comparator.comparing(e -> e.getValue().size()));
+      var worst =
+          Collections.max(links.entrySet(), Comparator.comparingInt(e -> e.getValue().size()));
       String node = worst.getKey();
       SortedMap<String, Integer> peers = worst.getValue();
       lines.add(describe(node, peers));
