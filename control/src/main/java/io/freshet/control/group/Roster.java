@@ -131,7 +131,8 @@ final class Roster {
   }
 
   private static Heartbeat newsIn(Heartbeat beat) {
-    Heartbeat.Builder news = beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard().clearCondition();
+    Heartbeat.Builder news =
+        beat.toBuilder().clearNumber().clearUsage().clearItemsByLedShard().clearCondition();
     beat.getCollectionsMap().forEach((number, own) -> news.putCollections(number, newsIn(own)));
     return news.build();
   }

@@ -35,7 +35,7 @@ final class CpuShare {
     }
   }
 
-  void add(CpuCounters.Period period) {
+  synchronized void add(CpuCounters.Period period) {
     if (period.all() > 0) {
       share += WEIGHT_OF_A_PERIOD * (shareIn(period) - share);
     }
