@@ -2,6 +2,8 @@ package io.freshet.cli;
 
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.cluster.ClusterCommand;
+import io.freshet.cli.processes.Processes;
+import io.freshet.cli.processes.Supervisor;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
@@ -26,9 +28,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Runs one node until it is told to stop. */
 @Command(
@@ -39,8 +45,12 @@ import picocli.CommandLine.Option;
       "           --seeds a.example:7500,b.example:7500,c.example:7500 --credentials /etc/freshet/node",
       ""
     })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
 public class NodeCommand implements Subcommand {
   private static final int DEFAULT_PEER_PORT = ClusterCommand.DEFAULT_PORT + 100;
+  private static final String PROCESS = "--process-number";
+
+  @Spec private CommandSpec spec;
 
   @Option(
       names = "--data",
@@ -106,7 +116,8 @@ public class NodeCommand implements Subcommand {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      description = "A new cluster waits for this many nodes (default: the number of seeds).")
+      description =
+          "A new cluster waits for this many nodes (default: the number of seeds, times --processes).")
   private @Nullable Integer nodes;
 
   @Option(
@@ -146,9 +157,56 @@ public class NodeCommand implements Subcommand {
               + ").")
   private int rehearse;
 
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description =
+          "Runs N nodes, on the ports from those of --http and --address upwards. One for each two cores takes the most changes (default: ${DEFAULT-VALUE}).")
+  private int processes = 1;
+
+  /** Which of a supervisor's nodes this is. */
+  @Option(names = PROCESS, hidden = true)
+  private @Nullable Integer process;
+
   @Override
   public Integer call() throws IOException {
     NativeLibraries.requireUsableFolder();
+    if (process != null) {
+      Supervisor.endWithSupervisor();
+      return runNode();
+    }
+    Processes all = new Processes(processes);
+    all.requireAllOf(data);
+    if (processes == 1) {
+      adviseMoreProcesses();
+      return runNode();
+    }
+    all.requirePorts(clients(), peers());
+    // What every node would refuse is refused once, here.
+    var _ = settings();
+    List<String> given = spec.root().commandLine().getParseResult().originalArgs();
+    return Supervisor.run(
+        all,
+        node ->
+            Stream.of(entry(), given, List.of(PROCESS + "=" + node))
+                .flatMap(List::stream)
+                .toList());
+  }
+
+  private static void adviseMoreProcesses() {
+    Runtime jvm = Runtime.getRuntime();
+    int advised = Processes.advised(jvm.availableProcessors(), jvm.maxMemory());
+    if (advised > 1) {
+      LoggerFactory.getLogger(NodeCommand.class)
+          .info(
+              "One node cannot keep these {} cores busy with changes. If it has them to itself,"
+                  + " --processes {} takes more changes and loads faster",
+              jvm.availableProcessors(),
+              advised);
+    }
+  }
+
+  private int runNode() throws IOException {
     Server server;
     try {
       server = Server.start(settings(), defences());
@@ -171,25 +229,43 @@ public class NodeCommand implements Subcommand {
     return EnumSet.allOf(Defence.class);
   }
 
+  /** The main class of a supervisor's nodes, and the arguments that it takes itself. */
+  protected List<String> entry() {
+    return List.of(Main.class.getName());
+  }
+
+  private HostAndPort clients() {
+    return parse("--http", http, ClusterCommand.DEFAULT_PORT);
+  }
+
+  private HostAndPort peers() {
+    return parse("--address", address != null ? address : clients().getHost(), DEFAULT_PEER_PORT);
+  }
+
+  /** Without seeds, the nodes of one command are a cluster, which the first one founds. */
+  private List<String> seeds() {
+    return seeds.isEmpty() && processes > 1 ? List.of(peers().toString()) : seeds;
+  }
+
   private ServerSettings settings() throws IOException {
     if (rehearse < 0) {
       throw new InvalidInputException("--rehearse takes 0 seconds or more");
     }
-    HostAndPort clients = parse("--http", http, ClusterCommand.DEFAULT_PORT);
-    HostAndPort peers =
-        parse("--address", address != null ? address : clients.getHost(), DEFAULT_PEER_PORT);
+    int number = process == null ? 0 : process;
+    HostAndPort clients = Processes.addressOf(number, clients());
+    HostAndPort peers = Processes.addressOf(number, peers());
     InetSocketAddress peerBind = bound(peers);
     NodeSettings node =
         new NodeSettings(
             roles.isEmpty() ? EnumSet.allOf(Role.class) : EnumSet.copyOf(roles),
             zone,
             (credentials == null ? "http://" : "https://") + clients,
-            seeds.stream()
+            seeds().stream()
                 .map(seed -> new NodeId(parse("--seeds", seed, DEFAULT_PEER_PORT).toString()))
                 .toList(),
             !peerBind.isUnresolved() && !peerBind.getAddress().isLoopbackAddress());
     return new ServerSettings(
-        data,
+        Processes.folderOf(number, data),
         new NodeId(peers.toString()),
         peerBind,
         bound(clients),
@@ -200,8 +276,12 @@ public class NodeCommand implements Subcommand {
   }
 
   private ClusterSettings clusterSettings() throws IOException {
+    int machines = Math.max(1, seeds.size());
+    // A number that does not pass the seeds' can only have counted machines.
+    int first =
+        nodes != null && nodes > machines ? nodes : (nodes != null ? nodes : machines) * processes;
     ClusterSettings cluster =
-        ClusterSettings.of(nodes != null ? nodes : Math.max(1, seeds.size()))
+        ClusterSettings.of(first)
             .withShards(shards)
             .withCopies(stagingCopies, searchCopies)
             .withConfiguration(

@@ -16,6 +16,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.network.PeerTls;
+import io.freshet.runtime.system.MachineShare;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
@@ -85,7 +86,8 @@ public final class Server implements AutoCloseable {
     if (first != null) {
       Sources.validate(first);
       // A node that starts again must not wait for other servers.
-      String[] files = settings.data().toFile().list();
+      String[] files =
+          settings.data().toFile().list((_, name) -> !name.equals(MachineShare.OTHER_NODES));
       server.refusalOfFirst =
           Sources.refusalAsFirst(first, files == null || files.length == 0).orElse(null);
     }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Resources;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.cli.CommandException;
@@ -39,6 +40,7 @@ public final class LocalCluster implements AutoCloseable {
   private static final long MAX_DEFAULT_HEAP_MIB = 3072;
   static final String CONFIG = "config.yaml";
   private static final String OPTIONS = "node.options";
+  private static final String PROCESSES = "--processes=";
 
   private final LocalClusterBuilder settings;
   private final Path dir;
@@ -46,6 +48,10 @@ public final class LocalCluster implements AutoCloseable {
   private final int seeds;
   private final List<String> flags;
   private final int size;
+
+  /** With {@code --processes} each command stands for a machine, and runs so many nodes. */
+  private final int nodesEach;
+
   private final boolean isNew;
   private final Map<Integer, NodeProcess> processes = new ConcurrentHashMap<>();
   private final Thread killAtExit = new Thread(this::killAll);
@@ -91,10 +97,11 @@ public final class LocalCluster implements AutoCloseable {
     isNew = known == null;
     if (known == null) {
       size = Objects.requireNonNullElse(settings.nodes, 3);
-      int port = Objects.requireNonNullElse(settings.port, settings.fallbackPort);
-      ports = port == 0 && settings.port == null ? Ports.free(size) : new Ports(port);
-      seeds = Math.min(3, size);
       flags = List.copyOf(settings.nodeFlags);
+      nodesEach = processesIn(flags, size);
+      int port = Objects.requireNonNullElse(settings.port, settings.fallbackPort);
+      ports = port == 0 && settings.port == null ? Ports.free(size * nodesEach) : new Ports(port);
+      seeds = Math.min(3, size);
       // It may hold the sources' passwords.
       Files.deleteIfExists(dir.resolve(CONFIG));
       Files.createFile(
@@ -107,6 +114,12 @@ public final class LocalCluster implements AutoCloseable {
     ports = new Ports(known.port());
     seeds = known.seeds();
     flags = settings.nodeFlags.isEmpty() ? known.flags() : List.copyOf(settings.nodeFlags);
+    nodesEach = processesIn(flags, size);
+    if (nodesEach != processesIn(known.flags(), size)) {
+      throw new InvalidInputException(
+          "the cluster in %s was made with another --processes, and its nodes know each other by address"
+              .formatted(dir));
+    }
     if (settings.port != null && settings.port != known.port()) {
       throw new InvalidInputException(
           "the cluster in %s was made with --port %d, and its nodes know each other by address"
@@ -117,16 +130,32 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private static int processesIn(List<String> flags, int size) {
+    String given =
+        flags.stream()
+            .filter(flag -> flag.startsWith(PROCESSES))
+            .map(flag -> flag.substring(PROCESSES.length()))
+            .findAny()
+            .orElse("1");
+    Integer each = Ints.tryParse(given);
+    if (each == null || each < 1 || each > Ports.MAX_NODES / size) {
+      throw new InvalidInputException(
+          "--processes takes 1 to %d here, not %s".formatted(Ports.MAX_NODES / size, given));
+    }
+    return each;
+  }
+
   public int size() {
     return size;
   }
 
   public String url(int node) {
-    return "http://" + ports.http(node);
+    return "http://" + ports.http(node * nodesEach);
   }
 
+  /** Those of all nodes, also where a command runs several. */
   public List<String> urls() {
-    return IntStream.range(0, size).mapToObj(this::url).toList();
+    return IntStream.range(0, size * nodesEach).mapToObj(at -> "http://" + ports.http(at)).toList();
   }
 
   public Path data(int node) {
@@ -179,7 +208,7 @@ public final class LocalCluster implements AutoCloseable {
   public void restart(int node) throws IOException {
     kill(node);
     // A killed process loses its command line first, and its ports only with its last thread.
-    ports.awaitFree(node, STOP_LIMIT);
+    portsOf(node).forEach(at -> ports.awaitFree(at, STOP_LIMIT));
     launch(node);
   }
 
@@ -187,8 +216,10 @@ public final class LocalCluster implements AutoCloseable {
   public void awaitServing() {
     long deadline = System.nanoTime() + START_LIMIT.toNanos();
     try (Readiness readiness = new Readiness()) {
-      for (int node = 0; node < size; node++) {
-        Optional<String> why = readiness.obstacle(url(node));
+      List<String> urls = urls();
+      for (int at = 0; at < urls.size(); at++) {
+        int node = at / nodesEach;
+        Optional<String> why = readiness.obstacle(urls.get(at));
         while (why.isPresent()) {
           requireAllRunning();
           if (System.nanoTime() - deadline > 0) {
@@ -197,7 +228,7 @@ public final class LocalCluster implements AutoCloseable {
                     .formatted(node, START_LIMIT.toSeconds(), why.get(), log(node)));
           }
           sleep(Duration.ofMillis(50));
-          why = readiness.obstacle(url(node));
+          why = readiness.obstacle(urls.get(at));
         }
       }
       // A source that is down keeps a cluster unhealthy, and must not keep it from starting.
@@ -229,7 +260,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void startMissing() throws IOException {
     List<Integer> missing = IntStream.range(0, size).filter(n -> !isRunning(n)).boxed().toList();
-    missing.forEach(ports::awaitFree);
+    missing.forEach(node -> portsOf(node).forEach(ports::awaitFree));
     try (InputStream options = Resources.getResource(getClass(), OPTIONS).openStream()) {
       Files.copy(options, dir.resolve(OPTIONS), REPLACE_EXISTING);
     }
@@ -264,17 +295,17 @@ public final class LocalCluster implements AutoCloseable {
 
   private List<String> javaArguments(int node) {
     List<String> arguments = new ArrayList<>();
-    arguments.addAll(
-        List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib(size, /* percent= */ 25) + "m"));
+    long heapMib = nodesEach * heapMib(size * nodesEach, /* percent= */ 25);
+    arguments.addAll(List.of("@" + dir.resolve(OPTIONS), "-Xmx" + heapMib + "m"));
     arguments.addAll(settings.jvmArguments(node));
     arguments.add("--data=" + data(node));
     arguments.add("--config=" + dir.resolve(CONFIG));
-    arguments.add("--http=" + ports.http(node));
-    arguments.add("--address=" + ports.peer(node));
-    arguments.add("--nodes=" + size);
+    arguments.add("--http=" + ports.http(node * nodesEach));
+    arguments.add("--address=" + ports.peer(node * nodesEach));
+    arguments.add("--nodes=" + size * nodesEach);
     arguments.add(
         IntStream.range(0, seeds)
-            .mapToObj(ports::peer)
+            .mapToObj(seed -> ports.peer(seed * nodesEach))
             .collect(Collectors.joining(",", "--seeds=", "")));
     if (isNew
         && settings.forTrying
@@ -283,7 +314,15 @@ public final class LocalCluster implements AutoCloseable {
     }
     arguments.addAll(flags);
     arguments.addAll(settings.ownFlags(node));
+    if (nodesEach > 1 && arguments.stream().noneMatch(it -> it.startsWith("--zone"))) {
+      // All share one host, which would otherwise be their zone.
+      arguments.add("--zone=machine" + node);
+    }
     return arguments;
+  }
+
+  private IntStream portsOf(int node) {
+    return IntStream.range(node * nodesEach, (node + 1) * nodesEach);
   }
 
   private void requireAllRunning() {

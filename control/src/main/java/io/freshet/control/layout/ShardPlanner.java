@@ -269,9 +269,20 @@ final class ShardPlanner {
   }
 
   private double burdenOfLeading(String node) {
-    return (leads.getOrDefault(node, 0) + 1)
+    return (leads.getOrDefault(node, 0) + 1 + (layout.shards().isEmpty() ? ledBeside(node) : 0))
         / speeds.power(layout.member(node))
         * (1 + OtherDuties.burdenOfLeading(layout.member(node)));
+  }
+
+  /** What the other nodes of its machine lead counts half, since they share its cores. */
+  private double ledBeside(String node) {
+    String machine = Spread.machine(node);
+    return leads.entrySet().stream()
+            .filter(
+                led -> !led.getKey().equals(node) && Spread.machine(led.getKey()).equals(machine))
+            .mapToInt(Map.Entry::getValue)
+            .sum()
+        / 2.0;
   }
 
   private List<String> nextAssemblers(List<String> present, Copies replicas) {

@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the nodes for one kind of duty, one set of copies at a time, keeping count of the load.
  *
- * <p>A place is better if fewer other copies share its failure domain, then if its node is not
- * full, then if it is among the favoured nodes, then if its node has less load for its speed and
- * cores. A copy moves only to a strictly better place, so the moves come to an end.
+ * <p>A place is better if fewer other copies share its machine, and then its zone, then if its node
+ * is not full, then if it is among the favoured nodes, then if its node has less load for its speed
+ * and cores. A copy moves only to a strictly better place, so the moves come to an end.
  */
 final class Spread {
   private record Place(
@@ -36,6 +37,9 @@ final class Spread {
   private static final int BURDEN = 4;
 
   private static final int BURDEN_IF_SLOW = 7;
+
+  /** More than all the copies that can share a zone. */
+  private static final int CLASHES_ON_A_MACHINE = 1000;
 
   /** A missing copy may take a node's last room, short of its reserve. */
   static final double REPAIRED_UP_TO = 1.1;
@@ -57,6 +61,7 @@ final class Spread {
   private final Map<String, Integer> loads = new HashMap<>();
   private final NavigableSet<String> candidates;
   private final int zones;
+  private final int machines;
   private final List<String> absent;
 
   /**
@@ -89,6 +94,7 @@ final class Spread {
             .map(Member::getAddress)
             .toList();
     zones = (int) members.stream().map(Member::getZone).distinct().count();
+    machines = (int) candidates.stream().map(Spread::machine).distinct().count();
   }
 
   /**
@@ -200,13 +206,29 @@ final class Spread {
 
   /** A lower bound on the clashes of any candidate with these nodes. */
   private int fewestClashes(List<String> others) {
-    Map<String, Long> byZone =
+    return CLASHES_ON_A_MACHINE * fewestSharing(others, Spread::machine, machines)
+        + fewestSharing(others, this::zone, zones);
+  }
+
+  private int fewestSharing(List<String> others, UnaryOperator<String> domainOf, int domains) {
+    Map<String, Long> byDomain =
         others.stream()
             .filter(candidates::contains)
-            .collect(Collectors.groupingBy(this::zone, Collectors.counting()));
-    return byZone.isEmpty() || byZone.size() < zones
+            .collect(Collectors.groupingBy(domainOf, Collectors.counting()));
+    return byDomain.isEmpty() || byDomain.size() < domains
         ? 0
-        : Collections.min(byZone.values()).intValue();
+        : Collections.min(byDomain.values()).intValue();
+  }
+
+  private static int sharing(String node, List<String> others, UnaryOperator<String> domainOf) {
+    String domain = domainOf.apply(node);
+    return (int) others.stream().map(domainOf).filter(domain::equals).count();
+  }
+
+  /** The host of a node's address, which the nodes of one {@code --processes} share. */
+  static String machine(String node) {
+    int port = node.lastIndexOf(':');
+    return port < 0 ? node : node.substring(0, port);
   }
 
   private Place worst(List<String> nodes, Needs needs) {
@@ -227,8 +249,9 @@ final class Spread {
   }
 
   private Place place(String node, List<String> others, Needs needs, double burden, boolean full) {
-    String zone = zone(node);
-    int clashes = (int) others.stream().filter(other -> zone(other).equals(zone)).count();
+    int clashes =
+        CLASHES_ON_A_MACHINE * sharing(node, others, Spread::machine)
+            + sharing(node, others, this::zone);
     boolean unfavoured = !needs.favoured().contains(node);
     return new Place(!candidates.contains(node), clashes, full, unfavoured, burden, node);
   }

@@ -40,6 +40,7 @@ abstract class ModelFleet {
   Random random = new Random(1);
   Layout layout;
   int zones = 3;
+  int nodesAMachine = 1;
   long items;
   boolean calm;
   final Set<String> lost = new HashSet<>();
@@ -59,10 +60,11 @@ abstract class ModelFleet {
 
   void join() {
     int number = layout.members().size();
+    int machine = number / nodesAMachine;
     Member.Builder member =
         Member.newBuilder()
-            .setAddress("n" + number)
-            .setZone("zone" + number % zones)
+            .setAddress(nodesAMachine == 1 ? "n" + number : "m" + machine + ":" + number)
+            .setZone("zone" + machine % zones)
             .addAllRoles(Stream.of(Role.values()).map(Role::name).toList())
             .setAlive(true);
     layout = layout.with(layout.change().addMembers(member).build());

@@ -8,6 +8,7 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.ScratchFile;
 import io.freshet.runtime.level.Release;
+import io.freshet.runtime.system.MachineShare;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -233,7 +234,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public long freeBytes() {
-    return root.toFile().getUsableSpace();
+    return MachineShare.freeDiskBytes(root);
   }
 
   @Override

@@ -5,14 +5,13 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import com.google.common.base.Throwables;
-import com.sun.management.OperatingSystemMXBean;
+import io.freshet.runtime.system.MachineShare;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -42,11 +41,10 @@ public final class PageCache {
    * How large it can be now, on this machine or in this container. Unlimited if that is unknown.
    */
   public static long mostBytes() {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long memory = MachineShare.memoryBytes();
     try {
       return Math.min(
-          figure("/proc/meminfo", "MemAvailable:"),
+          MachineShare.of(figure("/proc/meminfo", "MemAvailable:")),
           memory - figure("/proc/self/status", "RssAnon:"));
     } catch (IOException _) {
       return Long.MAX_VALUE;

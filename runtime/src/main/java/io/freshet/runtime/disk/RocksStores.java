@@ -1,11 +1,10 @@
 package io.freshet.runtime.disk;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.OperatingSystemMXBean;
 import io.freshet.runtime.BackgroundThreads;
 import io.freshet.runtime.StoreException;
+import io.freshet.runtime.system.MachineShare;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -92,10 +91,7 @@ final class RocksStores implements AutoCloseable {
             .setStatsPersistPeriodSec(0);
     loadedFilter = new BloomFilter(BLOOM_BITS_PER_LOADED_KEY);
     loadedOptions = new Options(options).setTableFormatConfig(tablesWith(loadedFilter));
-    upkeep =
-        new StoreUpkeep(
-            open,
-            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+    upkeep = new StoreUpkeep(open, MachineShare.memoryBytes());
     upkeep.start();
   }
 

@@ -1,6 +1,7 @@
 package io.freshet.runtime.disk;
 
 import com.google.common.collect.Lists;
+import io.freshet.runtime.system.MachineShare;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -109,7 +110,7 @@ final class Tables {
             loadsUntilNanos - System.nanoTime() > 0,
             newTables,
             bytes(),
-            folder.toFile().getUsableSpace());
+            MachineShare.freeDiskBytes(folder));
     plan = plan.next(now);
     canWait =
         plan.canWait(now)

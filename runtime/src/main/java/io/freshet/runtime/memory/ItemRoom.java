@@ -1,12 +1,10 @@
 package io.freshet.runtime.memory;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
+import io.freshet.runtime.system.MachineShare;
 
 /** The most memory that a node's search replicas may hold for their items, beside its heap. */
 public final class ItemRoom {
-  private static final long MACHINE_BYTES =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  private static final long MACHINE_BYTES = MachineShare.memoryBytes();
 
   /** Compiled code, classes, threads and the least page cache. */
   private static final long FIXED_BYTES = 512 << 20;

@@ -12,6 +12,7 @@ import io.freshet.runtime.Disk;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.runtime.level.Release;
+import io.freshet.runtime.system.MachineShare;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
 import io.freshet.search.index.upkeep.DiskRoom;
@@ -78,7 +79,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
             heapBytes,
             idleBytes,
             PageCache::mostBytes,
-            root.toFile()::getUsableSpace,
+            () -> MachineShare.freeDiskBytes(root),
             level);
     keeper = named("index-cache").newThread(resources.keeper::run);
     keeper.start();

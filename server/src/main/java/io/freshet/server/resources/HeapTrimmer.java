@@ -1,7 +1,7 @@
 package io.freshet.server.resources;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.OperatingSystemMXBean;
+import io.freshet.runtime.system.MachineShare;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,9 +35,7 @@ public final class HeapTrimmer implements AutoCloseable {
   /** Starts trimming. */
   public HeapTrimmer(Path data) {
     this.data = data;
-    cacheBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            - Runtime.getRuntime().maxMemory();
+    cacheBytes = MachineShare.memoryBytes() - Runtime.getRuntime().maxMemory();
     thread = Thread.ofPlatform().daemon().name("heap-trimmer").unstarted(this::run);
     // With other options than a node's, asking for a collection would stop the process.
     if (isOn("UseG1GC") && isOn("ExplicitGCInvokesConcurrent")) {

@@ -8,6 +8,7 @@ import io.freshet.control.wire.Usage;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.ItemRoom;
+import io.freshet.runtime.system.MachineShare;
 import io.freshet.search.replica.Loading;
 import io.freshet.server.CollectionServices;
 import io.freshet.staging.room.Room;
@@ -270,9 +271,17 @@ public final class ResourceWatch implements AutoCloseable {
     AtomicLong bytes = new AtomicLong();
     Set<Object> counted = new HashSet<>();
     try {
+      Path root = folder.toRealPath();
       Files.walkFileTree(
-          folder.toRealPath(),
+          root,
           new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes attributes) {
+              return inner.equals(root.resolve(MachineShare.OTHER_NODES))
+                  ? FileVisitResult.SKIP_SUBTREE
+                  : FileVisitResult.CONTINUE;
+            }
+
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
               // Two indexes may have links to one file.

@@ -23,6 +23,11 @@ final class LocalOptions {
               + " use; the load takes the rest. 0 pins nothing.")
   int cores = 2;
 
+  @Option(
+      names = "--processes",
+      description = "Runs so many nodes in place of each, which share its cores (default: 1).")
+  int processes = 1;
+
   @Option(names = "--dir", description = "Where the run's folder is made. It needs a real disk.")
   Path dir = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -67,6 +72,9 @@ final class LocalOptions {
             .cpus(cpus(progress))
             .nodeFlags(nodeFlags)
             .jvmOptions(jvmOptions);
+    if (processes != 1) {
+      builder.nodeFlags("--processes=" + processes);
+    }
     if (release != null) {
       Path lib = release.toAbsolutePath().resolve("lib");
       if (!Files.isDirectory(lib)) {

@@ -4,6 +4,7 @@ import io.freshet.cli.NodeCommand;
 import io.freshet.runtime.Defence;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import picocli.CommandLine;
 
@@ -23,6 +24,11 @@ public final class UndefendedNode extends NodeCommand {
         new CommandLine(node)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .execute(Arrays.copyOfRange(args, 1, args.length)));
+  }
+
+  @Override
+  protected List<String> entry() {
+    return List.of(UndefendedNode.class.getName(), missing.name());
   }
 
   @Override
