@@ -14,11 +14,13 @@ import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.Edition;
+import io.freshet.staging.rules.FirstValues;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -51,6 +53,8 @@ final class BatchApplier {
   private final LinesBeforeCreations named;
   private final @Nullable KnownFields[] knownToSender;
   private final BitSet byTables;
+  private final @Nullable FirstValues firstValues;
+  private final List<Cell> newCells = new ArrayList<>();
   private boolean isCut;
 
   BatchApplier(
@@ -64,6 +68,12 @@ final class BatchApplier {
     named = LinesBeforeCreations.notedIn(batch);
     knownToSender = SenderFields.byGroup(batch);
     byTables = SenderFields.byTables(batch);
+    firstValues =
+        batch.getBulk()
+                && !batch.getChanges().isEmpty()
+                && batch.getLinesBeforeCreations().isEmpty()
+            ? new FirstValues(configuration())
+            : null;
   }
 
   /**
@@ -77,7 +87,7 @@ final class BatchApplier {
       shard.rows.warm(next, Change::id);
       for (warmed += next.size(); applied < warmed; ) {
         if (batch.getAtomicity() == Atomicity.EACH_ALONE) {
-          answers.accept(applyAlone(changes.get(applied++)));
+          applied += applyNext(changes, applied, answers);
         } else {
           List<Change> ofItem = ofOneItem(changes, applied);
           applyTogether(ofItem, answers);
@@ -88,8 +98,52 @@ final class BatchApplier {
     }
   }
 
-  private Decision applyAlone(Change change) {
-    return isCut ? Rewrites.CUT : apply(change, shard.rows.get(change.id()), true);
+  /** Applies the change at a place, and maybe more of its item. It says how many. */
+  private int applyNext(List<Change> changes, int place, Consumer<Decision> answers) {
+    if (isCut) {
+      answers.accept(Rewrites.CUT);
+      return 1;
+    }
+    Change change = changes.get(place);
+    Rows.Held held = shard.rows.get(change.id());
+    int repeated = firstValues == null ? 0 : putFirstValues(held, changes, place, answers);
+    if (repeated > 0) {
+      return repeated;
+    }
+    long sequence = shard.sequence() + 1;
+    Decision decision = apply(change, held, true);
+    if (firstValues != null) {
+      firstValues.learn(held.row, change, sequence, decision);
+    }
+    answers.accept(decision);
+    return 1;
+  }
+
+  /**
+   * Takes an item's changes for as long as they are {@link FirstValues}, and writes its row once.
+   */
+  private int putFirstValues(
+      Rows.Held held, List<Change> changes, int first, Consumer<Decision> answers) {
+    newCells.clear();
+    for (int place = first; place < changes.size() && !rewrites.isFull(); place++) {
+      Change change = changes.get(place);
+      boolean goesOn =
+          newCells.isEmpty()
+              || (change.group() > newCells.getLast().group() && change.id().equals(held.id));
+      Cell cell =
+          goesOn
+              ? requireNonNull(firstValues).repeated(held.row, change, shard.sequence() + 1)
+              : null;
+      if (cell == null) {
+        break;
+      }
+      shard.noteFirstValue(held, newCells, cell, now);
+      answers.accept(Decision.unchanged(Outcome.APPLIED, cell.version()));
+    }
+    if (!newCells.isEmpty()) {
+      shard.keepFirstValues(held, newCells);
+    }
+    return newCells.size();
   }
 
   private @Nullable KnownFields knownToSender(int group) {

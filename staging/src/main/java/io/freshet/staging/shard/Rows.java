@@ -235,7 +235,17 @@ public final class Rows {
     replace(before, row);
   }
 
-  private void replace(Held before, Row row) {
+  /** Logs a group's first value under the next sequence, and gives its cell as a row holds it. */
+  Cell logFirstValue(ItemId id, long previous, Cell cell, long nowNanos) {
+    List<Cell> large = cell.carriesLargeValue() ? List.of(cell) : List.of();
+    surplusBytes += large.isEmpty() ? 0 : surplusOf(large);
+    Version version = requireNonNull(cell.version());
+    log.append(id.utf8(), previous, cell.group(), version, List.of(), large, nowNanos);
+    return large.isEmpty() ? cell : cell.withFields(null);
+  }
+
+  /** Puts a row in place whose changes are all logged. */
+  void replace(Held before, Row row) {
     cache.put(before.place, before.id, row);
     if (before.row.sequence() <= takenThrough) {
       if (outgoing != null) {

@@ -499,6 +499,28 @@ public final class Shard implements StateMachine<List<ByteString>> {
   }
 
   /**
+   * Gives a group's first value the next sequence and its notice. The row lacks the value until
+   * {@link #keepFirstValues}, and nothing else may change the shard meanwhile.
+   *
+   * @param noted the item's cells that wait for that, to which this one is added
+   */
+  void noteFirstValue(Rows.Held held, List<Cell> noted, Cell cell, long now) {
+    oversized.note(held.id, cell);
+    items += cell.group() == requireNonNull(configuration).owner() ? 1 : 0;
+    long previous = noted.isEmpty() ? held.row.sequence() : noted.getLast().changedAt();
+    noted.add(rows.logFirstValue(held.id, previous, cell, now));
+  }
+
+  /**
+   * @param noted by rising group
+   */
+  void keepFirstValues(Rows.Held held, List<Cell> noted) {
+    Row after = held.row.withAll(noted);
+    livingRows += LivingRows.added(held.id, held.row, after);
+    rows.replace(held, after);
+  }
+
+  /**
    * A sender is answered in the versions of its own group and life. A notice has those of the row,
    * which only rise, and on a tombstone it names the owner group.
    */
