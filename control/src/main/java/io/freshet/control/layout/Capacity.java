@@ -16,7 +16,8 @@ import java.util.function.ToLongFunction;
  *
  * <p>Hashing spreads items evenly, so a copy's size follows from its shard's width, and from what
  * the nodes measure for the widths that they hold. A node is judged by the copies that it is given,
- * not by its own measurement, which lags while a copy arrives.
+ * since its own measurement lags while a copy arrives. What it measures beyond those counts only
+ * against its taking another.
  */
 final class Capacity {
   enum Kind {
@@ -31,14 +32,18 @@ final class Capacity {
     private final Kind kind;
     private final double width;
 
-    private Fit(Kind kind, double width) {
+    /** The nodes that are giving this copy up, and so need no room to keep it. */
+    private final List<String> leavers;
+
+    private Fit(Kind kind, double width, List<String> leavers) {
+      this.leavers = leavers;
       this.kind = kind;
       this.width = width;
     }
 
     /** How full a node gets if it takes the copy, before any that are leaving have gone. */
     double taking(String node) {
-      return fullness(node, width, true);
+      return fullness(node, leavers.contains(node) ? 0 : width, true);
     }
 
     /** How full a node that has the copy will be. */
@@ -65,7 +70,8 @@ final class Capacity {
           held(Kind.SEARCH, node, withLeaving)
               + (kind == Kind.FURTHER ? held(Kind.FURTHER, node, withLeaving) : 0)
               + (kind == Kind.STAGING ? 0 : added);
-      double disk = (staging * stagingDisk + search * searchDisk) / usage.getDiskLimit();
+      double besides = withLeaving ? unexplainedDisk(node, usage) : 0;
+      double disk = (staging * stagingDisk + search * searchDisk + besides) / usage.getDiskLimit();
       return kind == Kind.STAGING
           ? disk
           : Math.max(disk, search * searchHeap / usage.getHeapLimit());
@@ -88,6 +94,7 @@ final class Capacity {
   private final Map<String, Usage> usages = new HashMap<>();
   private final Shares wanted = new Shares();
   private final Shares leaving = new Shares();
+  private final Shares placed = new Shares();
   private final Shares filled = new Shares();
   private final long[] widths;
 
@@ -119,11 +126,12 @@ final class Capacity {
 
   /** For what holds no items. */
   static Fit anywhere() {
-    return new Capacity(List.of(), Map.of()).new Fit(Kind.STAGING, 0);
+    return new Capacity(List.of(), Map.of()).new Fit(Kind.STAGING, 0, List.of());
   }
 
   Fit fit(Kind kind, Shard shard) {
-    return new Fit(kind, width(shard));
+    Copies copies = kind == Kind.STAGING ? shard.getStaging() : shard.getSearch();
+    return new Fit(kind, width(shard), copies.getLeavingList());
   }
 
   private double width(Shard shard) {
@@ -138,6 +146,7 @@ final class Capacity {
       boolean further = kind == Kind.SEARCH && shard.getFurtherList().contains(node);
       (copies.getWantedList().contains(node) ? wanted : leaving)
           .add(further ? Kind.FURTHER : kind, node, width);
+      placed.add(kind, node, width);
       if (!copies.getJoiningList().contains(node)) {
         filled.add(kind, node, width);
       }
@@ -146,6 +155,12 @@ final class Capacity {
 
   private double held(Kind kind, String node, boolean withLeaving) {
     return wanted.of(kind, node) + (withLeaving ? leaving.of(kind, node) : 0);
+  }
+
+  private double unexplainedDisk(String node, Usage usage) {
+    double explained =
+        placed.of(Kind.STAGING, node) * stagingDisk + placed.of(Kind.SEARCH, node) * searchDisk;
+    return Math.max(0, usage.getStagingDisk() + usage.getSearchDisk() - explained);
   }
 
   /** The median over the nodes, since a few are always in the middle of a move or a merge. */

@@ -120,7 +120,7 @@ public final class MissingCopies {
             .filter(node -> !nodes.contains(node))
             .toList();
     return !others.isEmpty()
-        && others.stream().allMatch(node -> fit.taking(node) > Spread.REPAIRED_UP_TO);
+        && others.stream().allMatch(node -> fit.taking(node) > Spread.fullestFor(layout, nodes));
   }
 
   private static Heartbeat last(Map<String, Heartbeat> heartbeats, String node) {

@@ -40,6 +40,9 @@ final class Pace {
                 .filter(copies -> copies.getJoiningCount() == 0 && copies.getLeavingCount() > 0)
                 .filter(copies -> copies.getWantedList().stream().allMatch(layout::isAlive))
                 .count();
+    // An empty node may be the replacement of one that is away, so no other copy may take it.
+    pace.onlyForRoom =
+        !all.stream().flatMap(copies -> copies.getWantedList().stream()).allMatch(layout::isAlive);
     return pace;
   }
 

@@ -99,15 +99,14 @@ public final class Planner {
 
   static Copies next(
       Copies copies, Spread spread, int size, Needs needs, Observations seen, long version) {
-    List<String> wanted =
-        nextNodes(copies.getWantedList(), Layout.isSettled(copies), spread, size, needs, seen);
+    List<String> wanted = nextNodes(copies.getWantedList(), copies, spread, size, needs, seen);
     return Handover.towards(copies, wanted, version);
   }
 
   /** Repairs a set of replicas, or else, if nothing of it is moving, rebalances it. */
   static List<String> nextNodes(
       List<String> present,
-      boolean settled,
+      Copies copies,
       Spread spread,
       int size,
       Needs needs,
@@ -117,9 +116,12 @@ public final class Planner {
     int reachable = Math.max(ClusterSettings.DEFAULT_COPIES, spread.nodesBesides(seen.lost()));
     List<String> wanted =
         spread.repair(present, Math.min(size, reachable), seen.lost()::contains, needs);
-    return wanted.equals(present) && settled
+    if (!wanted.equals(present)) {
+      return wanted;
+    }
+    return Layout.isSettled(copies)
         ? spread.rebalance(present, seen.steady(), needs)
-        : wanted;
+        : spread.redirect(present, copies.getJoiningList(), seen.steady(), needs);
   }
 
   private static Copies controllers(Layout layout, Observations seen) {

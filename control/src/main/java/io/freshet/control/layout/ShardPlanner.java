@@ -184,12 +184,21 @@ final class ShardPlanner {
   }
 
   private List<Shard> stepAll() {
-    List<Shard> next = shards.stream().map(this::step).toList();
+    // Of the copies on one node, the latest to arrive is the first to leave. So a repair is undone
+    // when a replacement comes, and no other shard moves.
+    List<Shard> next = new ArrayList<>(shards);
+    shards.stream()
+        .sorted(Comparator.comparingLong(ShardPlanner::movedAt).reversed())
+        .forEachOrdered(shard -> next.set(shard.getNumber(), step(shard)));
     // A copy that is required has the first claim to a machine.
     if (!next.stream().map(Shard::getStaging).allMatch(Layout::isSettled)) {
       searchPace.stopRebalancing();
     }
     return new FurtherCopies(layout, seen, capacity, searchPace, next).plan();
+  }
+
+  private static long movedAt(Shard shard) {
+    return Math.max(shard.getStaging().getChangedAt(), shard.getSearch().getChangedAt());
   }
 
   private Shard step(Shard shard) {
@@ -226,7 +235,7 @@ final class ShardPlanner {
     List<String> required =
         Planner.nextNodes(
             FurtherCopies.required(shard),
-            Layout.isSettled(shard.getSearch()),
+            shard.getSearch(),
             search,
             layout.policy().getSearchCopies(),
             new Needs(capacity.fit(Kind.SEARCH, shard), favoured, false),

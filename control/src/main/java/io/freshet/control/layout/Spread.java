@@ -41,8 +41,11 @@ final class Spread {
   /** More than all the copies that can share a zone. */
   private static final int CLASHES_ON_A_MACHINE = 1000;
 
-  /** A missing copy may take a node's last room, short of its reserve. */
-  static final double REPAIRED_UP_TO = 1.1;
+  /** A lost copy must not make another node short of room, which would stop all bulk rows. */
+  private static final double REPAIRED_UP_TO = 0.95;
+
+  /** A drain, or a set that has one live copy, may take a node's last room short of its reserve. */
+  private static final double RESCUED_UP_TO = 1.1;
 
   /** Any other move must leave some room, so that it is not soon undone. */
   private static final double MOVED_UP_TO = 0.9;
@@ -112,14 +115,14 @@ final class Spread {
     }
     for (String node : List.copyOf(nodes)) {
       if (gone.test(node) || !accepts(node)) {
-        Place better = best(nodes, node, needs, REPAIRED_UP_TO);
+        Place better = best(nodes, node, needs, fullestFor(layout, nodes));
         if (better != null && pace.tryRepair(better.node())) {
           replace(nodes, node, better.node(), needs);
         }
       }
     }
     while (nodes.size() < size) {
-      Place added = best(nodes, null, needs, REPAIRED_UP_TO);
+      Place added = best(nodes, null, needs, fullestFor(layout, nodes));
       if (added == null || !pace.tryRepair(added.node())) {
         break;
       }
@@ -128,6 +131,41 @@ final class Spread {
       needs.fit().add(added.node());
     }
     return nodes;
+  }
+
+  /** How full a node may get for a copy that this set lacks. */
+  static double fullestFor(Layout layout, List<String> nodes) {
+    return nodes.stream().filter(layout::isAlive).count() < 2
+            || nodes.stream().anyMatch(node -> layout.isAlive(node) && layout.isDrained(node))
+        ? RESCUED_UP_TO
+        : REPAIRED_UP_TO;
+  }
+
+  /**
+   * Sends a copy that is still arriving beside others to a node that has none, such as the
+   * replacement of the node that was lost. It would else be made twice.
+   */
+  List<String> redirect(
+      List<String> present, List<String> joining, Set<String> steady, Needs needs) {
+    List<String> nodes = new ArrayList<>(present);
+    for (String node : holdsData() ? joining : List.<String>of()) {
+      if (nodes.contains(node) && load(node) > 1) {
+        Place better = best(nodes, node, needs, MOVED_UP_TO);
+        if (better != null
+            && load(better.node()) == 0
+            && isWorthAMove(held(node, nodes, needs), better, steady, needs)
+            && pace.tryRepair(better.node())) {
+          replace(nodes, node, better.node(), needs);
+        }
+      }
+    }
+    return nodes;
+  }
+
+  private static boolean isWorthAMove(Place from, Place to, Set<String> steady, Needs needs) {
+    return BY_COST.compare(to, from) < 0
+        && (!needs.onlyFavoured() || !to.unfavoured() || isForced(from, to))
+        && steady.contains(to.node());
   }
 
   /** How many nodes may have the duty, alive or not, leaving out the lost ones. */
@@ -152,9 +190,7 @@ final class Spread {
               ? best(present, place.node(), needs, MOVED_UP_TO)
               : null;
       if (better != null
-          && BY_COST.compare(better, place) < 0
-          && (!needs.onlyFavoured() || !better.unfavoured() || isForced(place, better))
-          && steady.contains(better.node())
+          && isWorthAMove(place, better, steady, needs)
           && pace.tryRebalance(better.node())) {
         List<String> nodes = new ArrayList<>(present);
         replace(nodes, place.node(), better.node(), needs);

@@ -187,6 +187,101 @@ class FleetLayoutTest extends ModelFleet {
     assertThat(searchLoads()).containsEntry("n48", 1L).doesNotContainKey("n0");
   }
 
+  /** A second copy fits nowhere, only of staging, or of both kinds. */
+  @ParameterizedTest
+  @CsvSource({
+    "18500000, 0, false",
+    "18500000, 9, true",
+    "17000000, 0, false",
+    "17000000, 0, true",
+    "17000000, 9, false",
+    "10000000, 0, false",
+    "10000000, 0, true",
+    "10000000, 9, false",
+    "10000000, 9, true"
+  })
+  void replacementTakesTheLostMachinesPlaceAndNothingElseMoves(
+      long stored, int stepsOfRepair, boolean atItsAddress) {
+    items = stored;
+    start(48, 0);
+    converge();
+    String gone = layout.shards().get(9).getStaging().getWanted(1);
+    setSpeeds(number -> number == 2 ? 1000 : 3000);
+    converge();
+    List<Shard> before = layout.shards();
+
+    set(gone, false, false);
+    lost.add(gone);
+    for (int steps = 0; steps < 60; steps++) {
+      if (steps == stepsOfRepair + 1 && atItsAddress) {
+        set(gone, true, false);
+      } else if (steps == stepsOfRepair + 1) {
+        join(zone(gone));
+      }
+      step(steps == 0 ? 0 : 1);
+      assertThat(fullest()).isLessThanOrEqualTo(0.95);
+      assertThat(layout.shards())
+          .filteredOn(shard -> !before.contains(shard))
+          .allMatch(shard -> shard.getNumber() == 9);
+    }
+
+    assertThat(stagingLoads().values()).hasSize(48).containsOnly(1L);
+    assertThat(searchLoads().values()).hasSize(48).containsOnly(1L);
+  }
+
+  @Test
+  void unfinishedRepairTurnsToAReplacementAtOnce() {
+    items = 10_000_000;
+    start(48, 0);
+    converge();
+    String gone = layout.shards().get(9).getStaging().getWanted(1);
+    set(gone, false, false);
+    lost.add(gone);
+    step(0);
+    assertThat(stagingLoads()).containsValue(2L);
+
+    join(zone(gone));
+    step(0);
+
+    assertThat(stagingLoads().values()).containsOnly(1L);
+    assertThat(searchLoads().values()).containsOnly(1L);
+  }
+
+  @Test
+  void replacementThatComesEarlyIsKeptForTheLostMachine() {
+    items = 25_000_000;
+    start(48, 0);
+    converge();
+    setSpeeds(number -> number == 3 ? 1000 : 3000);
+    converge();
+    String gone = layout.shards().get(9).getStaging().getWanted(1);
+    set(gone, false, false);
+    join(zone("n3"));
+    converge();
+    assertThat(stagingLoads()).doesNotContainKey("n48");
+
+    lost.add(gone);
+    converge();
+    assertThat(layout.shards().get(9).getStaging().getWantedList()).contains("n48");
+  }
+
+  @Test
+  void machineThatMeasuresMoreThanItsCopiesExplainGetsNoOther() {
+    items = 10_000_000;
+    start(48, 0);
+    converge();
+    String gone = layout.shards().get(9).getStaging().getWanted(1);
+    layout.members().keySet().stream()
+        .filter(node -> zone(node).equals(zone(gone)))
+        .forEach(node -> leftovers.put(node, 3_500_000_000L));
+    set(gone, false, false);
+    lost.add(gone);
+    converge();
+
+    assertThat(fullest()).isLessThanOrEqualTo(0.95);
+    assertThat(stagingLoads()).doesNotContainKey(gone);
+  }
+
   @Test
   void spareMachineGivesUpItsFurtherCopyForALostOne() {
     calm = true;

@@ -44,6 +44,10 @@ abstract class ModelFleet {
   long items;
   boolean calm;
   final Set<String> lost = new HashSet<>();
+
+  /** Bytes on some nodes' disks that belong to no copy. */
+  final Map<String, Long> leftovers = new HashMap<>();
+
   private final Map<Integer, Set<String>> voters = new HashMap<>();
   private final Map<Integer, Set<String>> ready = new HashMap<>();
 
@@ -59,12 +63,16 @@ abstract class ModelFleet {
   }
 
   void join() {
+    join("zone" + layout.members().size() / nodesAMachine % zones);
+  }
+
+  void join(String zone) {
     int number = layout.members().size();
     int machine = number / nodesAMachine;
     Member.Builder member =
         Member.newBuilder()
             .setAddress(nodesAMachine == 1 ? "n" + number : "m" + machine + ":" + number)
-            .setZone("zone" + machine % zones)
+            .setZone(zone)
             .addAllRoles(Stream.of(Role.values()).map(Role::name).toList())
             .setAlive(true);
     layout = layout.with(layout.change().addMembers(member).build());
@@ -134,10 +142,23 @@ abstract class ModelFleet {
         calm);
   }
 
+  /** How full the fullest live disk is. At 1 it stops bulk rows. */
+  double fullest() {
+    return layout.members().keySet().stream()
+        .filter(layout::isAlive)
+        .map(this::usage)
+        .mapToDouble(
+            usage -> (double) (usage.getStagingDisk() + usage.getSearchDisk()) / DISK_LIMIT)
+        .max()
+        .orElseThrow();
+  }
+
   private Usage usage(String node) {
     long searched = itemsOn(node, Shard::getSearch);
     return Usage.newBuilder()
-        .setStagingDisk(itemsOn(node, Shard::getStaging) * STAGING_DISK_AN_ITEM)
+        .setStagingDisk(
+            itemsOn(node, Shard::getStaging) * STAGING_DISK_AN_ITEM
+                + leftovers.getOrDefault(node, 0L))
         .setSearchDisk(searched * SEARCH_DISK_AN_ITEM)
         .setDiskLimit(DISK_LIMIT)
         .setSearchHeap(searched * HEAP_AN_ITEM)
