@@ -22,6 +22,11 @@ public interface Workers {
 
   int cores();
 
+  /** The share of the cores that was busy in the last seconds, from 0 to 1; 0 if unknown. */
+  default double busyShare() {
+    return 0;
+  }
+
   /** How fast one core is, in a unit that all nodes share; 0 if that is not known. */
   default int speed() {
     return 0;

@@ -18,6 +18,7 @@ final class Processor {
   private static final int MESSAGES_FOR_A_PACKET = 5;
   private static final int SENT_BYTES_FOR_A_RECEIVED_ONE = 4;
   private static final int USUAL_SPEED = 2500;
+  private static final long SAMPLE_NANOS = 1_000_000_000;
 
   /** Tasks that run one after another. */
   final class Line {
@@ -69,6 +70,9 @@ final class Processor {
   private @Nullable Line running;
   private long worked;
   private double shareTaken;
+  private long sampledAt;
+  private long workedWhenSampled;
+  private double busyShare;
 
   Processor(Scheduler scheduler, Costs costs) {
     this.scheduler = scheduler;
@@ -86,6 +90,17 @@ final class Processor {
   /** Machines that are all alike report none. */
   int speed() {
     return costs.slowness() == 1 ? 0 : (int) (USUAL_SPEED * (1 - shareTaken) / costs.slowness());
+  }
+
+  /** Between the last two calls that were at least a second apart. */
+  double busyShare() {
+    long passed = scheduler.now() - sampledAt;
+    if (passed >= SAMPLE_NANOS) {
+      busyShare = Math.min(1, shareTaken + (double) (worked - workedWhenSampled) / passed / CORES);
+      sampledAt = scheduler.now();
+      workedWhenSampled = worked;
+    }
+    return busyShare;
   }
 
   /** The time for the running task. */

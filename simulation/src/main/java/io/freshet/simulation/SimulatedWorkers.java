@@ -33,6 +33,11 @@ final class SimulatedWorkers implements Workers {
   }
 
   @Override
+  public double busyShare() {
+    return loop.processor().busyShare();
+  }
+
+  @Override
   public int speed() {
     return loop.processor().speed();
   }

@@ -19,11 +19,18 @@ final class CpuShare {
   private static final double WORK_ON_ITS_BEHALF = 0.5;
 
   private final CpuCounters counters = new CpuCounters(Path.of("/proc"));
+  private final int cores = Runtime.getRuntime().availableProcessors();
   private volatile double share = 1;
+  private volatile double busyShare;
 
   /** From 0 to 1. */
   double share() {
     return share;
+  }
+
+  /** The share of the cores that was not idle in the last period, whoever used it. */
+  double busyShare() {
+    return busyShare;
   }
 
   /** One thread calls it, once a {@link #PERIOD}. Without Linux's counters the share stays 1. */
@@ -38,6 +45,10 @@ final class CpuShare {
   synchronized void add(CpuCounters.Period period) {
     if (period.all() > 0) {
       share += WEIGHT_OF_A_PERIOD * (shareIn(period) - share);
+      // A container's quota may be far less than the cores on which it runs.
+      double ofQuota = period.ran() / (double) (cores * PERIOD.toSeconds());
+      busyShare =
+          Math.clamp((period.busy() + period.stolen()) / period.all(), Math.min(1, ofQuota), 1);
     }
   }
 

@@ -70,6 +70,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public double busyShare() {
+    return cpuShare.busyShare();
+  }
+
+  @Override
   public int speed() {
     return speedometer.speed();
   }
