@@ -144,7 +144,7 @@ Their authors and their testers, all of them models, noted these. They come from
 | | `LateEvents` may miss a partition that is lent to another node at the moment of a repair |
 | | A block was once falsely reported as staying hidden, for 36 s after a crash of Connect (seen). `status` shows only one of a group's several sources. `restore` asks for a reload while the comparison is about to end that gap |
 | | `DebeziumTrial` says `unchecked: true`, so its faults never meet a comparison |
-| Debezium | Not every listed setting has a real test: TLS, SASL, registries, exactly-once, and some modes of snapshots and times are listed from their definitions. A task that shows as running while it retries its database marks nothing |
+| Debezium | Not every listed setting has a real test: TLS, SASL, registries, exactly-once, and some modes of snapshots and times are listed from their definitions. A task that shows as running while it retries its database marks nothing until the comparison is overdue, if the login is to a replica or cannot see MySQL's threads |
 | | Without `provide.transaction.metadata`, a stall of over a second inside a transaction can show a new item before its takedown. An item that arrives after a takedown in another case shows for up to 200 ms |
 | | Inserts that another table can hide, and most events of tables whose key is not just the id, are no longer spread over several readers. Nobody has timed their backlogs |
 | | No older inference was deleted, since sources without `database` still need them. `ConnectOutages` and `TaskWatch` both poll Connect |

@@ -165,14 +165,34 @@ record Server(Connection connection, Dialect dialect) {
           .findFirst()
           .orElse(Sent.UNKNOWN);
     }
-    String user = connector.get("database.user", "");
-    List<String> senders =
-        Database.query(connection, SENDERS, row -> String.valueOf(row.getString(1)), user);
+    List<String> senders = sendersTo(connector);
     if (!senders.isEmpty()) {
       return senders.stream().allMatch(state -> state.contains("has sent all"))
           ? Sent.ALL
           : Sent.NOT_ALL;
     }
+    return wouldSeeSenderTo(connector) ? Sent.NOT_ALL : Sent.UNKNOWN;
+  }
+
+  /** Whether it shows that the connector is not reading its log just now. */
+  boolean lacksReader(ConnectorSettings connector) throws SQLException {
+    return dialect == Dialect.POSTGRESQL
+        ? Database.query(
+                connection, SLOT, row -> row.getBoolean(1), connector.get("slot.name", "debezium"))
+            .contains(false)
+        : sendersTo(connector).isEmpty() && wouldSeeSenderTo(connector);
+  }
+
+  /** The states of MySQL's or MariaDB's threads that send the log to the connector's user. */
+  private List<String> sendersTo(ConnectorSettings connector) throws SQLException {
+    return Database.query(
+        connection,
+        SENDERS,
+        row -> String.valueOf(row.getString(1)),
+        connector.get("database.user", ""));
+  }
+
+  private boolean wouldSeeSenderTo(ConnectorSettings connector) throws SQLException {
     String port = connector.get("database.port", "3306");
     // The driver leaves the usual port out of its URL.
     String place =
@@ -180,10 +200,8 @@ record Server(Connection connection, Dialect dialect) {
             + connector.get("database.hostname", "")
             + (port.equals("3306") ? "" : ":" + port)
             + "/";
-    return !user.contains("${")
-            && connection.getMetaData().getURL().contains(place)
-            && !Database.column(connection, SEES_SENDERS).isEmpty()
-        ? Sent.NOT_ALL
-        : Sent.UNKNOWN;
+    return !connector.get("database.user", "").contains("${")
+        && connection.getMetaData().getURL().contains(place)
+        && !Database.column(connection, SEES_SENDERS).isEmpty();
   }
 }

@@ -1,20 +1,27 @@
 package io.freshet.sources.kafka;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
 import io.freshet.model.InvalidInputException;
+import io.freshet.sources.compare.ReaderWatch;
+import io.freshet.sources.sql.ReadOnlyLogin;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Activity.Relay;
 import io.freshet.sources.support.Running;
+import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A topic is silent while Debezium is down, too. So a source with {@code connect} counts as current
- * only as far as Kafka Connect has shown its connectors' tasks to run. Nothing is lost meanwhile,
- * so replies name the source, and no search is refused.
+ * only as far as Kafka Connect has shown its connectors' tasks to run, and its database, if it has
+ * a login, has not shown one to be absent. Nothing is lost meanwhile, so replies name the source,
+ * and no search is refused.
  */
 final class TaskWatch {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -37,11 +44,17 @@ final class TaskWatch {
   private final KafkaSource source;
   private final ConnectCheck connect;
   private final Activity activity;
+  private final Supplier<Optional<String>> absentReader;
   private Set<String> writers = Set.of();
   private Optional<String> whyNoWriters = Optional.empty();
   private int listingDue;
 
-  private TaskWatch(KafkaSource source, ConnectCheck connect, Activity activity) {
+  private TaskWatch(
+      KafkaSource source,
+      ConnectCheck connect,
+      Activity activity,
+      Supplier<Optional<String>> absentReader) {
+    this.absentReader = absentReader;
     this.source = source;
     this.connect = connect;
     this.activity = activity;
@@ -54,8 +67,29 @@ final class TaskWatch {
       return () -> {};
     }
     activity.relayedBy(new Relay(null, UNANSWERED));
-    return Task.light(
-        "kafka-tasks-" + source.name, activity, new TaskWatch(source, connect, activity)::run);
+    ReadOnlyLogin login = source.upstream.login();
+    if (login == null) {
+      return new TaskWatch(source, connect, activity, Optional::empty).start();
+    }
+    Secrets secrets = activity.secrets();
+    ReaderWatch readers =
+        new ReaderWatch(
+            login,
+            secrets,
+            () ->
+                ImmutableSet.copyOf(
+                    Iterables.concat(connect.settingsOf(secrets, source.topics).values())));
+    Task ofDatabase = Task.light("kafka-readers-" + source.name, activity, readers::run);
+    Task ofConnect = new TaskWatch(source, connect, activity, readers::trouble).start();
+    return () -> {
+      ofDatabase.interrupt();
+      ofConnect.close();
+      ofDatabase.close();
+    };
+  }
+
+  private Task start() {
+    return Task.light("kafka-tasks-" + source.name, activity, this::run);
   }
 
   private void run() throws InterruptedException {
@@ -64,7 +98,7 @@ final class TaskWatch {
     long trustedFrom = System.nanoTime();
     while (true) {
       long askedAt = System.nanoTime();
-      Optional<String> trouble = trouble();
+      Optional<String> trouble = trouble().or(absentReader);
       if (trouble.isPresent()) {
         listingDue = Math.min(listingDue, PERIODS_A_LISTING_IN_TROUBLE);
         failedAt = failedAt == null ? askedAt : failedAt;

@@ -152,6 +152,12 @@ class ComparisonTest {
       return rig;
     }
 
+    /** The setting that says that a relay leads to the database. */
+    String sameAs(Relay wire) {
+      return ", same_database: ['localhost:%d', 'localhost:%d']"
+          .formatted(wire.port(), URI.create(database.url()).getPort());
+    }
+
     void awaitHealthy() {
       Rig.eventually(() -> {
         assertThat(rig.sources.audits().join()).hasSize(2).allMatch(audit -> audit.passes() > 0);
@@ -461,10 +467,7 @@ class ComparisonTest {
     try (Shop shop = new Shop("mysql");
         Relay wire = new Relay(URI.create(shop.database.url()).getPort())) {
       shop.capture(Map.of("database.port", Integer.toString(wire.port())));
-      Rig rig =
-          shop.startCompared(
-              ", same_database: ['localhost:%d', 'localhost:%d']"
-                  .formatted(wire.port(), URI.create(shop.database.url()).getPort()));
+      Rig rig = shop.startCompared(shop.sameAs(wire));
       shop.run("update VIDEOS set title = 'streamed' where id = 'v0'");
       rig.expect("v0", "videos", "{'title':'streamed'}");
       wire.pause();
@@ -491,6 +494,67 @@ class ComparisonTest {
           .doesNotContain("v3 {'title':'first'}", "v4 {'title':'first'}", "v10 {'title':'first'}");
       assertThat(rig.shown("v3", "videos")).isEqualTo("{'title':'second'}");
     }
+  }
+
+  /** Kafka Connect shows the task as running while it waits for its database. */
+  @Test
+  void debeziumThatPostgresHasLostLeavesTheSourceBehind() throws Exception {
+    try (Shop shop = new Shop("postgres").busy();
+        Relay wire = new Relay(URI.create(shop.database.url()).getPort())) {
+      shop.capture(
+          Map.of(
+              "database.port",
+              Integer.toString(wire.port()),
+              "retriable.restart.connector.wait.ms",
+              "1000"));
+      shop.startCompared(shop.sameAs(wire)).expectState("verdicts", "running", "");
+
+      wire.pause();
+      shop.run(
+          "select pg_terminate_backend(active_pid) from pg_replication_slots where slot_name = '%s'"
+              .formatted(shop.name));
+
+      expectBehindUntil(shop, wire::resume);
+    }
+  }
+
+  @Test
+  void debeziumThatMySqlHasLockedOutLeavesTheSourceBehind() throws Exception {
+    try (Shop shop = new Shop("mysql").busy()) {
+      String user = shop.name;
+      shop.run("create user %s identified by '%1$s'; grant all on *.* to %1$s".formatted(user));
+      shop.capture(
+          Map.of(
+              "database.user",
+              user,
+              "database.password",
+              user,
+              "connect.keep.alive.interval.ms",
+              "1000",
+              "retriable.restart.connector.wait.ms",
+              "1000"));
+      shop.startCompared("").expectState("verdicts", "running", "");
+
+      shop.run(
+          """
+          alter user %s account lock;
+          select concat('kill ', id) into @it from information_schema.processlist
+          where user = '%1$s' and command like 'Binlog%%';
+          prepare it from @it; execute it
+          """
+              .formatted(user));
+
+      expectBehindUntil(shop, () -> shop.run("alter user %s account unlock".formatted(user)));
+    }
+  }
+
+  private static void expectBehindUntil(Shop shop, Runnable mend) throws InterruptedException {
+    shop.run("insert into VERDICTS values ('v3', 'down')");
+    shop.rig.expectState("verdicts", "behind", "does not read the database's log");
+    assertThat(shop.rig.gaps()).isEmpty();
+    mend.run();
+    shop.rig.expectState("verdicts", "running", "");
+    Rig.eventually(() -> assertThat(shop.rig.isServed("v3")).isFalse());
   }
 
   @Test
