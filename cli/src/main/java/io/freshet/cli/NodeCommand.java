@@ -1,5 +1,6 @@
 package io.freshet.cli;
 
+import io.freshet.runtime.system.SearchesFirst;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.cluster.ClusterCommand;
 import io.freshet.cli.processes.Processes;
@@ -207,6 +208,12 @@ public class NodeCommand implements Subcommand {
   }
 
   private int runNode() throws IOException {
+    try (SearchesFirst _ = new SearchesFirst()) {
+      return runServer();
+    }
+  }
+
+  private int runServer() throws IOException {
     Server server;
     try {
       server = Server.start(settings(), defences());

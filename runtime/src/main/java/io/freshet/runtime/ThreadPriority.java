@@ -28,9 +28,19 @@ public enum ThreadPriority {
 
   USUAL(0),
 
-  /** About a fourteenth of a usual thread's share, so upkeep never stops altogether. */
-  UPKEEP(12);
+  /** About a sixth of a usual thread's share. */
+  MODEST(8),
 
+  /** About a fourteenth of a usual thread's share, so upkeep never stops altogether. */
+  UPKEEP(12),
+
+  /**
+   * Only the time that no other thread wants. Linux also takes a core that runs such a thread for
+   * an idle one. It is not for Java's threads, which every pause of the collector waits for.
+   */
+  IDLE(0);
+
+  private static final int SCHED_IDLE = 5;
   private static final int SCHED_RESET_ON_FORK = 0x40000000;
 
   private final int niceness;
@@ -46,14 +56,23 @@ public enum ThreadPriority {
    * @return false if the system refuses, which costs only speed
    */
   public boolean take() {
+    return giveTo(0);
+  }
+
+  /**
+   * The same for any thread of this process.
+   *
+   * @param thread Linux's id of it, or 0 for the calling one
+   */
+  public boolean giveTo(int thread) {
     if (!System.getProperty("os.name").equals("Linux")) {
       return false;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment noRealTime = arena.allocate(ValueLayout.JAVA_INT);
-      // In both calls, 0 names the calling thread alone.
-      return (niceness >= 0 || call("sched_setscheduler", 0, SCHED_RESET_ON_FORK, noRealTime))
-          && call("setpriority", 0, 0, niceness);
+      int policy = (this == IDLE ? SCHED_IDLE : 0) | SCHED_RESET_ON_FORK;
+      return call("sched_setscheduler", thread, policy, noRealTime)
+          && call("setpriority", 0, thread, niceness);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.runtime.system;
 
+import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -36,6 +37,7 @@ final class CpuCounters {
   private final Path proc;
   private final Map<Integer, long[]> cores = new HashMap<>();
   private Map<String, ThreadTimes> threads = Map.of();
+  private final Map<String, Double> ranByThread = new HashMap<>();
 
   CpuCounters(Path proc) {
     this.proc = proc;
@@ -43,6 +45,11 @@ final class CpuCounters {
 
   /** Ends a period. The first one has no time. */
   Period next() throws IOException {
+    return next(_ -> true);
+  }
+
+  /** The same, but it counts only the threads whose ids pass a test. */
+  Period next(Predicate<String> isCounted) throws IOException {
     BitSet allowed = allowedCores();
     long all = 0;
     long busy = 0;
@@ -62,13 +69,18 @@ final class CpuCounters {
         stolen += column == STEAL ? ticks : 0;
       }
     }
-    ThreadTimes own = threadsSinceLast();
+    ThreadTimes own = threadsSinceLast(isCounted);
     return new Period(
         all / TICKS_A_SECOND,
         busy / TICKS_A_SECOND,
         stolen / TICKS_A_SECOND,
         own.ranNanos() / 1e9,
         own.waitedNanos() / 1e9);
+  }
+
+  /** By id, the seconds that each counted thread ran in the last period. */
+  Map<String, Double> ranByThread() {
+    return ranByThread;
   }
 
   private BitSet allowedCores() throws IOException {
@@ -84,12 +96,17 @@ final class CpuCounters {
     return allowed;
   }
 
-  private ThreadTimes threadsSinceLast() throws IOException {
+  private ThreadTimes threadsSinceLast(Predicate<String> isCounted) throws IOException {
     Map<String, ThreadTimes> found = new HashMap<>();
     long ran = 0;
     long waited = 0;
+    ranByThread.clear();
     try (DirectoryStream<Path> tasks = Files.newDirectoryStream(proc.resolve("self/task"))) {
       for (Path task : tasks) {
+        String id = task.getFileName().toString();
+        if (!isCounted.test(id)) {
+          continue;
+        }
         List<String> words;
         try {
           words = WORDS.splitToList(Files.readString(task.resolve("schedstat")));
@@ -98,9 +115,9 @@ final class CpuCounters {
         }
         ThreadTimes now =
             new ThreadTimes(Long.parseLong(words.get(0)), Long.parseLong(words.get(1)));
-        String id = task.getFileName().toString();
         ThreadTimes before = threads.getOrDefault(id, new ThreadTimes(0, 0));
         found.put(id, now);
+        ranByThread.put(id, Math.max(0, now.ranNanos() - before.ranNanos()) / 1e9);
         ran += Math.max(0, now.ranNanos() - before.ranNanos());
         waited += Math.max(0, now.waitedNanos() - before.waitedNanos());
       }

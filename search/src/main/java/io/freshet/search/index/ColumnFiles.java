@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.upkeep.PoliteThread;
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -120,7 +121,7 @@ final class ColumnFiles {
     for (List<Integer> some : pages.isEmpty() ? List.of(pages) : Lists.partition(pages, perFile)) {
       Path path = pathOf(nextId);
       files.add(new Saved(nextId++, path, new ArrayList<>(some)));
-      IOConsumer<DataOutput> content = ColumnFormat.saver(columns, snapshot, some);
+      IOConsumer<DataOutput> content = ColumnFormat.saver(columns, snapshot, some, PoliteThread::giveWay);
       writes.add(() -> write(path, content));
     }
     ColumnFormat.writeShape(columns, out);

@@ -68,9 +68,9 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
     Lanes lanes =
         new Lanes(
             lane(named("index-files")),
-            lane(task -> new PoliteThread("index-drains", task)),
-            lane(task -> new PoliteThread("index-merges", task)),
-            lane(named("index-checkpoints")),
+            lane(polite("index-drains")),
+            lane(polite("index-merges")),
+            lane(polite("index-checkpoints")),
             keep(Executors.newFixedThreadPool(2, named("index-urgent"))));
     resources =
         new NodeResources(
@@ -101,6 +101,10 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
 
   private static ThreadFactory named(String name) {
     return Thread.ofPlatform().name(name).daemon().factory();
+  }
+
+  private ThreadFactory polite(String name) {
+    return task -> new PoliteThread(name, task, resources.keeper::isKeepingAny);
   }
 
   private Executor lane(ThreadFactory thread) {

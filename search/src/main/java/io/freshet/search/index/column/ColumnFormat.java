@@ -63,7 +63,7 @@ public final class ColumnFormat {
    * was made, and some pages as they are at a snapshot that has just been taken.
    */
   public static IOConsumer<DataOutput> saver(
-      Columns columns, Snapshot snapshot, List<Integer> pages) {
+      Columns columns, Snapshot snapshot, List<Integer> pages, Runnable betweenPages) {
     List<Column> byId = List.copyOf(columns.byName().values());
     ChangedCells changed = columns.changed;
     columns.startNotingChanges();
@@ -81,6 +81,7 @@ public final class ColumnFormat {
             writePage(column.copyPage(number, room), count, encoded, out);
           }
           replaced(columns, byId.size(), number, count, snapshot).writeTo(out);
+          betweenPages.run();
         }
       }
     };

@@ -67,6 +67,11 @@ public final class CacheKeeper {
     }
   }
 
+  /** Whether some index has files to keep, as one does that has lately been searched. */
+  public boolean isKeepingAny() {
+    return !byIndex.isEmpty();
+  }
+
   /** Whether ranking's files left hardly any of the page cache in the last round. */
   public boolean isCacheFull() {
     return isCacheFull;

@@ -1,5 +1,6 @@
 package io.freshet.search.index.upkeep;
 
+import java.util.function.BooleanSupplier;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -20,20 +21,45 @@ public final class PoliteThread extends Thread {
   /** So a job that nobody waits for still gets about a fifth of what other threads do. */
   private static final Duration LONGEST_REST = TURN.multipliedBy(4);
 
+  /**
+   * While there are searches it sleeps this often, as briefly as it can. Linux then gives its core
+   * to a thread that waits for this one or for another.
+   */
+  private static final Duration BETWEEN_NAPS = Duration.ofNanos(400_000);
+
+  /** What a nap takes beyond this counts as waiting for a core. */
+  private static final Duration USUAL_NAP = Duration.ofNanos(150_000);
+
+  private final BooleanSupplier isSearched;
+  private long nappedNanos;
   private @Nullable Job<?> job;
   private long turnStartNanos;
   private long cpuNanosAtTurnStart;
 
-  public PoliteThread(String name, Runnable task) {
+  public PoliteThread(String name, Runnable task, BooleanSupplier isSearched) {
     super(task, name);
+    this.isSearched = isSearched;
     setDaemon(true);
   }
 
   /** Long work calls this between its steps. On any other kind of thread it does nothing. */
   public static void giveWay() {
-    if (Thread.currentThread() instanceof PoliteThread thread
-        && System.nanoTime() - thread.turnStartNanos > TURN.toNanos()) {
-      thread.endTurn();
+    if (Thread.currentThread() instanceof PoliteThread thread) {
+      long now = System.nanoTime();
+      if (now - thread.turnStartNanos > TURN.toNanos()) {
+        thread.endTurn();
+      } else if (now - thread.nappedNanos > BETWEEN_NAPS.toNanos()) {
+        thread.napBesideSearches(now);
+      }
+    }
+  }
+
+  private void napBesideSearches(long now) {
+    nappedNanos = now;
+    if (job != null && !job.isHurried() && isSearched.getAsBoolean()) {
+      LockSupport.parkNanos(1);
+      nappedNanos = System.nanoTime();
+      turnStartNanos += Math.min(nappedNanos - now, USUAL_NAP.toNanos());
     }
   }
 

@@ -221,7 +221,7 @@ class ColumnsTest {
     ByteWriter shape = new ByteWriter(0);
     ColumnFormat.writeShape(columns, shape);
     List<Integer> pages = IntStream.range(0, columns.pages()).boxed().toList();
-    IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot, pages);
+    IOConsumer<DataOutput> saver = ColumnFormat.saver(columns, snapshot, pages, () -> {});
     return () -> {
       ByteBuffersDataOutput out = new ByteBuffersDataOutput();
       saver.accept(out);

@@ -22,7 +22,7 @@ class PoliteThreadTest {
     AtomicReference<Job<String>> job = new AtomicReference<>();
     job.set(
         Job.start(
-            task -> new PoliteThread("polite", task).start(),
+            task -> new PoliteThread("polite", task, () -> true).start(),
             () -> {
               begun.countDown();
               for (Job<String> own = null; own == null || !own.isHurried(); own = job.get()) {
