@@ -1,6 +1,5 @@
 package io.freshet.cli;
 
-import io.freshet.runtime.system.SearchesFirst;
 import com.google.common.net.HostAndPort;
 import io.freshet.cli.cluster.ClusterCommand;
 import io.freshet.cli.processes.Processes;
@@ -14,6 +13,7 @@ import io.freshet.model.config.Names;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.system.SearchesFirst;
 import io.freshet.server.Server;
 import io.freshet.server.ServerSettings;
 import io.freshet.server.security.NodeCredentials;

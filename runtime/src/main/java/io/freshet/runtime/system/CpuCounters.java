@@ -1,6 +1,5 @@
 package io.freshet.runtime.system;
 
-import java.util.function.Predicate;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Reads from Linux where the time of this process's cores has gone. One thread calls it. */
 final class CpuCounters {

@@ -28,8 +28,8 @@ public final class SearchesFirst implements AutoCloseable {
   /** With fewer cores than this idle or theirs, upkeep and the compiler take their share again. */
   private static final double LEAST_SPARE_CORES = 0.25;
 
-  /** Past this share of the cores, raised searches would starve the log and the index's writer. */
-  private static final double MOST_SHARE_OF_RAISED_QUERIES = 0.6;
+  /** Past this share of full cores, raised searches would starve the log and the index's writer. */
+  private static final double MOST_SHARE_OF_RAISED_QUERIES = 0.2;
 
   /** By then the code that runs most has been compiled. */
   private static final double COMPILER_SECONDS_BEFORE_A_LASTING_STEP = 15;
@@ -64,7 +64,8 @@ public final class SearchesFirst implements AutoCloseable {
   private final CpuCounters counters = new CpuCounters(proc);
   private final Map<String, Kind> kinds = new HashMap<>();
   private final Map<String, ThreadPriority> given = new HashMap<>();
-  private final Thread thread = Thread.ofPlatform().daemon().name("priorities").unstarted(this::run);
+  private final Thread thread =
+      Thread.ofPlatform().daemon().name("priorities").unstarted(this::run);
   private double compilerSeconds;
   private long measuredNanos = System.nanoTime();
 
@@ -88,7 +89,7 @@ public final class SearchesFirst implements AutoCloseable {
         Kind.COMPACTION,
         hasRoom ? ThreadPriority.IDLE : ThreadPriority.UPKEEP,
         Kind.QUERY,
-        load.queryShare() <= MOST_SHARE_OF_RAISED_QUERIES
+        hasRoom || load.queryShare() <= MOST_SHARE_OF_RAISED_QUERIES
             ? ThreadPriority.BRISK
             : ThreadPriority.USUAL);
   }
@@ -158,9 +159,7 @@ public final class SearchesFirst implements AutoCloseable {
     return period.all() == 0
         ? new Load(0, 0, compilerSeconds)
         : new Load(
-            spare / seconds,
-            ran.getOrDefault(Kind.QUERY, 0.0) / period.all(),
-            compilerSeconds);
+            spare / seconds, ran.getOrDefault(Kind.QUERY, 0.0) / period.all(), compilerSeconds);
   }
 
   private void give(Map<Kind, ThreadPriority> chosen) {

@@ -17,7 +17,7 @@ class SearchesFirstTest {
         .containsEntry(COMPILER, ThreadPriority.IDLE)
         .containsEntry(COMPACTION, ThreadPriority.IDLE)
         .containsEntry(QUERY, ThreadPriority.BRISK);
-    assertThat(choose(new Load(0.1, 0.3, 0), true))
+    assertThat(choose(new Load(0.1, 0.1, 0), true))
         .containsEntry(COMPILER, ThreadPriority.USUAL)
         .containsEntry(COMPACTION, ThreadPriority.UPKEEP)
         .containsEntry(QUERY, ThreadPriority.BRISK);
@@ -25,7 +25,7 @@ class SearchesFirstTest {
 
   @Test
   void aFloodOfSearchesLosesItsPrecedence() {
-    assertThat(choose(new Load(0, 0.8, 0), true)).containsEntry(QUERY, ThreadPriority.USUAL);
+    assertThat(choose(new Load(0, 0.4, 0), true)).containsEntry(QUERY, ThreadPriority.USUAL);
   }
 
   @Test

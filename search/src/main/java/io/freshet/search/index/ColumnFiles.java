@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.search.index.upkeep.PoliteThread;
 import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
@@ -11,6 +10,7 @@ import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.upkeep.MappedFiles;
 import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;
+import io.freshet.search.index.upkeep.PoliteThread;
 import io.freshet.search.index.upkeep.Retired;
 import io.freshet.search.index.upkeep.Workspace;
 import java.io.IOException;
@@ -121,7 +121,8 @@ final class ColumnFiles {
     for (List<Integer> some : pages.isEmpty() ? List.of(pages) : Lists.partition(pages, perFile)) {
       Path path = pathOf(nextId);
       files.add(new Saved(nextId++, path, new ArrayList<>(some)));
-      IOConsumer<DataOutput> content = ColumnFormat.saver(columns, snapshot, some, PoliteThread::giveWay);
+      IOConsumer<DataOutput> content =
+          ColumnFormat.saver(columns, snapshot, some, PoliteThread::giveWay);
       writes.add(() -> write(path, content));
     }
     ColumnFormat.writeShape(columns, out);

@@ -7,8 +7,8 @@ import java.util.concurrent.Executor;
  * the drains nor the logs that free the heap.
  *
  * @param files writes record logs, and removes what is no longer needed
- * @param drains is a {@link PoliteThread}, like {@code merges} and {@code checkpoints}, and so gets little of a busy
- *     machine
+ * @param drains is a {@link PoliteThread}, like {@code merges} and {@code checkpoints}, and so gets
+ *     little of a busy machine
  * @param urgent takes the drains and merges that cannot wait for spare time
  */
 public record Lanes(

@@ -1,9 +1,9 @@
 package io.freshet.search.index.upkeep;
 
-import java.util.function.BooleanSupplier;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
