@@ -43,7 +43,15 @@ public final class FreshetClient implements AutoCloseable {
     return new ClientBuilder(List.of(urls));
   }
 
-  /** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
+  /**
+ * A client for one collection, which shares this one's connections. Closing either closes both. A
+ * client that the builder gives is that of {@code default}.
+ */
+public FreshetClient collection(String name) {
+return new FreshetClient(gateways.in(name));
+}
+
+/** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
   public WriteResult write(Change change) {
     return write(CHANGES, List.of(change)).getFirst();
   }
@@ -155,7 +163,7 @@ public final class FreshetClient implements AutoCloseable {
   /**
    * Answers several searches at one cut, in order. Each reply has the whole request's time and id.
    *
-   * @param queries each as for {@link #search}
+   * @param queries each as for {@link #search}. One may name another {@code collection}, and is then answered at that one's cut
    */
   public List<SearchReply> searchAll(List<?> queries) {
     Request request = Request.of("POST", "/v1/searches").withJson(Map.of("searches", queries));
@@ -264,7 +272,7 @@ public final class FreshetClient implements AutoCloseable {
   private @Nullable String revisionOf(Request request) {
     Request read = Request.of("GET", "/v1/revision").with("of", request.target().split("\\?")[0]);
     try {
-      return call(read).required("revision").asString();
+      return (request.isOfCluster() ? collection("default") : this).call(read).required("revision").asString();
     } catch (FreshetException e) {
       if (e.code().equals("not_found") || e.code().equals("forbidden")) {
         return null;

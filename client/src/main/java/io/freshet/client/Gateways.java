@@ -58,6 +58,7 @@ final class Gateways implements AutoCloseable {
   private final Duration timeout;
   private final Duration patience;
   private final Rotation rotation;
+private final @Nullable String collection;
 
   Gateways(
       HttpClient http,
@@ -66,7 +67,7 @@ final class Gateways implements AutoCloseable {
       Duration timeout,
       Duration patience,
       LongSupplier clock) {
-    this.http = http;
+    this.collection = null; this.http = http;
     this.urls = urls;
     this.apiKey = apiKey;
     this.timeout = timeout;
@@ -79,7 +80,17 @@ final class Gateways implements AutoCloseable {
                 exchange(gateway, path, HttpRequest.newBuilder(), Rotation.CHECK_TIMEOUT));
   }
 
-  Patience newPatience() {
+  private Gateways(Gateways shared, @Nullable String collection) {
+http = shared.http; urls = shared.urls; apiKey = shared.apiKey; timeout = shared.timeout; patience = shared.patience; rotation = shared.rotation;
+this.collection = collection;
+}
+
+/** The same connections, for another collection. Plain paths reach {@code default} in every release. */
+Gateways in(String name) {
+return new Gateways(this, name.equals("default") ? null : name);
+}
+
+Patience newPatience() {
     return new Patience(patience);
   }
 
@@ -210,7 +221,7 @@ final class Gateways implements AutoCloseable {
     }
     try {
       return rotation.send(
-          urgency, gateway -> exchange(gateway, request.target(), builder, timeout));
+          urgency, gateway -> exchange(gateway, request.targetIn(collection), builder, timeout));
     } catch (InterruptedException e) {
       throw FreshetException.interrupted();
     }

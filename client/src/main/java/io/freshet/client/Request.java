@@ -1,5 +1,7 @@
 package io.freshet.client;
 
+import java.util.regex.Pattern;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param repeatable whether it is harmless to send it twice
  */
 public record Request(String method, String target, byte[] body, boolean repeatable) {
-  /** Each {@code %s} of the path takes one of the values, escaped. */
+  private static final Pattern OF_CLUSTER = Pattern.compile("/v1/(collections|keys|nodes?|copies|upgrade|recovery|openapi\\.yaml)([/?]|$)");
+
+/** Each {@code %s} of the path takes one of the values, escaped. */
   public static Request of(String method, String path, String... values) {
     String target = path.formatted(Stream.of(values).map(Request::escape).toArray());
     return new Request(method, target, new byte[0], !method.equals("POST"));
@@ -43,7 +47,17 @@ public record Request(String method, String target, byte[] body, boolean repeata
     return new Request(method, target, body, true);
   }
 
-  private static String escape(String value) {
+  /** Whether it concerns the whole cluster, or names its collection itself. */
+boolean isOfCluster() {
+return !target.startsWith("/v1/") || OF_CLUSTER.matcher(target).lookingAt();
+}
+
+/** The path and the query by which it reaches a collection; with null, {@code default}. */
+String targetIn(@Nullable String collection) {
+return collection == null || isOfCluster() ? target : "/v1/collections/" + escape(collection) + target.substring("/v1".length());
+}
+
+private static String escape(String value) {
     return URLEncoder.encode(value, UTF_8).replace("+", "%20");
   }
 }

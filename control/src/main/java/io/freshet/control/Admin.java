@@ -55,13 +55,14 @@ public interface Admin {
   /** Says whether shards are split as nodes join and items pile up. */
   CompletableFuture<Void> setAutomaticSplits(boolean automatic);
 
-  /**
+  /** What making a collection from this text would do. It changes nothing. */
+CompletableFuture<Plan> planCollection(String name, String yaml);
+
+/**
    * Makes a collection with its first configuration, which must have been checked. Completes once
-   * every live node has it.
-   *
-   * @param shards how many it begins with
+ * every live node has it.
    */
-  CompletableFuture<Void> create(String name, Configuration first, int shards);
+  CompletableFuture<Void> create(String name, Configuration first);
 
   /** Drops this collection for good. Completes once every live node has stopped serving it. */
   CompletableFuture<Void> drop();

@@ -198,7 +198,13 @@ public final class Control {
     heads = stagingHeads;
   }
 
-  public Metadata metadata() {
+  /** The values that belong to the whole cluster, beside those of {@code default}. */
+public Metadata clusterMetadata() { return node.metadata; }
+
+/** As {@link CollectionId#idIn}. It is empty for {@code default} until the node has joined. */
+public String idInCluster() { return local.latest().cluster(); }
+
+public Metadata metadata() {
     return metadata;
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.server;
 
+import io.freshet.server.security.KeyRing;
+
 import io.freshet.assembly.Assemblers;
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.audit.Auditor;
@@ -118,9 +120,7 @@ public final class CollectionServices {
         consensus,
         control.view(),
         control.admin(),
-        rebuilds,
-        control.metadata(),
-        staging,
+        rebuilds, control.metadata(), KeyRing.of(control.clusterMetadata(), id(), control.idInCluster()), staging,
         shards.backups(),
         queries,
         sources,

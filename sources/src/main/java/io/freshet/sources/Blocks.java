@@ -33,6 +33,13 @@ final class Blocks {
 
   /** For blocks that read events, whose checks go by the cluster's level. */
   Blocks(Configuration configuration, BooleanSupplier isSince07) {
+this(configuration, isSince07, "");
+}
+
+/**
+ * @param collectionId as {@link io.freshet.sources.support.Context#clusterId}
+ */
+Blocks(Configuration configuration, BooleanSupplier isSince07, String collectionId) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
       boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;
@@ -55,7 +62,7 @@ final class Blocks {
       }
       Source source =
           block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
-              ? new PostgresSource(name, block, configuration)
+              ? new PostgresSource(name, block, configuration, collectionId)
               : new KafkaSource(name, block, configuration, isSince07);
       for (GroupSpec group : source.groups()) {
         Source other = writers.put(group.id(), source);

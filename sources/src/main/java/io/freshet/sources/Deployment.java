@@ -86,7 +86,7 @@ final class Deployment implements Running {
     this.shards = shards;
     connectors = beforeSplit == null ? new ConcurrentHashMap<>() : beforeSplit.handOverConnectors();
     meters = environment.meters();
-    blocks = new Blocks(context.configuration(), context::isSince07);
+    blocks = new Blocks(context.configuration(), context::isSince07, context.clusterId());
     blocks.sources.keySet().forEach(this::errandsRun);
     Function<LookupSettings, Budget> budgets =
         Budget.byPrimary(blocks.lookups.values(), this::share);

@@ -1,5 +1,7 @@
 package io.freshet.cli.remote;
 
+import io.freshet.control.CollectionId;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.client.FreshetClient;
@@ -63,6 +65,9 @@ public final class KeysCommand extends CommandGroup {
         description = "It reads only these groups and fields, such as catalog.title.")
     private @Nullable List<String> fields;
 
+/** Here the flag names those that the key reaches. */
+@Override protected String collection() { return CollectionId.DEFAULT.name(); }
+
     @Override
     protected int run(FreshetClient client) {
       Map<String, Object> key =
@@ -76,6 +81,9 @@ public final class KeysCommand extends CommandGroup {
       if (fields != null) {
         key.put("fields", fields);
       }
+// A preset collection must not keep a script from making an admin's key.
+List<String> reached = roles.contains("admin") ? flaggedCollections() : namedCollections();
+if (!reached.isEmpty()) { key.put("collections", reached); }
       Request request = Request.of("POST", "/v1/keys").withJson(key);
       return print(client.command(request), reply -> say(reply.path("key").asString()));
     }
@@ -93,9 +101,10 @@ public final class KeysCommand extends CommandGroup {
           reply -> {
             TextTable table =
                 new TextTable().properties("name", "roles", "groups", "filter", "fields");
-            boolean anyIsSuspended = reply.path("keys").findValue("suspended") != null;
-            (anyIsSuspended ? table.properties("suspended") : table)
-                .print(reply.path("keys"), out());
+            for (String rare : List.of("collections", "suspended")) {
+if (reply.path("keys").valueStream().anyMatch(key -> key.has(rare))) { table = table.properties(rare); }
+}
+table.print(reply.path("keys"), out());
           });
     }
   }

@@ -22,15 +22,7 @@ public final class CollectionChanges {
   /**
    * @throws InvalidInputException if the cluster cannot take the collection
    */
-  public static Delta.Builder create(Layout layout, String name, Configuration first, int shards) {
-    CollectionId.checkName(name);
-    if (layout.shards().isEmpty()) {
-      throw new UnavailableException("the cluster is still being founded");
-    }
-    if (layout.level() < Release.LEVEL_07) {
-      throw new InvalidInputException(
-          "release 0.6.0 knows no collections, so run `freshet upgrade finish` first");
-    }
+  public static Delta.Builder create(Layout layout, String name, Configuration first) {
     ByteString configuration = LateRules.notedIn(ZonedBounds.notedIn(first, null)).encode();
     for (CollectionId id : layout.collectionIds()) {
       if (id.name().equals(name)) {
@@ -43,20 +35,13 @@ public final class CollectionChanges {
                 + " was made meanwhile; look at the plan again, then apply again");
       }
     }
-    if (layout.collectionIds().size() >= CollectionId.MOST) {
-      throw new InvalidInputException(
-          "a cluster may have %d collections, counting default; drop one first"
-              .formatted(CollectionId.MOST));
-    }
-    if (shards < 1 || shards > ClusterSettings.MAX_SHARDS) {
-      throw new InvalidInputException(
-          "a collection has 1 to %d shards, not %d".formatted(ClusterSettings.MAX_SHARDS, shards));
-    }
+    requireRoom(layout, name);
+    
     Delta.Builder own =
         Delta.newBuilder()
             .setPolicy(
                 Policy.newBuilder()
-                    .setShards(shards)
+                    .setShards(1)
                     .setAutomaticSplits(true)
                     .setSplitsOnlyForSize(true))
             .setConfiguration(configuration)
@@ -66,7 +51,21 @@ public final class CollectionChanges {
         CollectionDelta.newBuilder().setNumber(delta.getVersion()).setName(name).setOwn(own));
   }
 
-  /** It changes nothing if the collection is gone. */
+  /** Refuses unless the cluster could take a new collection of this name. */
+public static void requireRoom(Layout layout, String name) {
+CollectionId.checkName(name);
+if (layout.shards().isEmpty()) {
+throw new UnavailableException("the cluster is still being founded");
+}
+if (layout.level() < Release.LEVEL_07) {
+throw new InvalidInputException("release 0.6.0 knows no collections, so run `freshet upgrade finish` first");
+}
+if (layout.collectionIds().size() >= CollectionId.MOST) {
+throw new InvalidInputException("a cluster may have %d collections, counting default; drop one first".formatted(CollectionId.MOST));
+}
+}
+
+/** It changes nothing if the collection is gone. */
   public static Delta.Builder drop(Layout layout, CollectionId id) {
     if (id.isDefault()) {
       throw new InvalidInputException("the collection default cannot be dropped");

@@ -162,16 +162,21 @@ public final class AdminClient implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> create(String name, Configuration first, int shards) {
+public CompletableFuture<Plan> planCollection(String name, String yaml) {
+return plan(_ -> {
+CollectionChanges.requireRoom(local.latest(), name);
+return Plan.first(Configuration.parse(yaml));
+});
+}
+
+@Override
+  public CompletableFuture<Void> create(String name, Configuration first) {
     return Futures.onLoop(
         env.loop(),
         () -> {
           // No token, fence or cursor of any other collection is of this epoch.
-          long epoch = env.loop().random().nextLong(1, 1L << Integer.SIZE);
-          return Futures.supply(env.loop(), local.worker(), () -> valid(Plan.first(first)))
-              .thenCompose(_ ->
-                  editEverywhere(layout ->
-                      CollectionChanges.create(layout, name, first.beginningIn(epoch), shards)));
+          long epoch = env.loop().random().nextLong(1L << 28, 1L << 32);
+          return editEverywhere(layout -> CollectionChanges.create(layout, name, first.beginningIn(epoch)));
         });
   }
 

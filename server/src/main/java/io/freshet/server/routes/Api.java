@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.server.routes.admin.CollectionRoutes;
+
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.recovery.RecoveryRoutes;
@@ -51,15 +53,16 @@ public final class Api {
     Backend first = backends.first();
     Commands commands = new Commands(first);
     CollectionRouter status =
-        new CollectionRouter(backends, backend -> new StatusRoutes(backend, warmUp).routes());
+        new CollectionRouter(backends, backend -> new StatusRoutes(backend, warmUp).routes(), List.of());
     List<Route> routes = new ArrayList<>();
-    routes.addAll(new NodeRoutes(first, warmUp, meters).routes());
+    routes.addAll(new NodeRoutes(backends, warmUp, meters).routes());
     routes.addAll(new RecoveryRoutes(first, keys).routes());
     routes.replaceAll(commands::guarded);
     routes.addAll(status.plain());
     if (roles.contains(Role.GATEWAY)) {
-      CollectionRouter router =
-          new CollectionRouter(backends, backend -> ofCollection(backend, keys));
+      List<Route> creating = new ArrayList<>(List.of(commands.revisions()));
+new CollectionRoutes(backends).creating().forEach(route -> creating.add(commands.guarded(route)));
+CollectionRouter router = new CollectionRouter(backends, backend -> ofCollection(backend, keys), creating);
       List<Route> gateway = new ArrayList<>(router.plain());
       ofCluster(backends, keys).forEach(route -> gateway.add(commands.guarded(route)));
       gateway.addAll(router.named());
@@ -104,7 +107,8 @@ public final class Api {
     List<Route> routes = new ArrayList<>();
     routes.addAll(new ClusterRoutes(first.admin()).routes());
     routes.addAll(new UpgradeRoutes(first.admin(), first.sources()).routes());
-    routes.addAll(new KeyRoutes(first, keys).routes());
+    routes.addAll(new KeyRoutes(backends, keys).routes());
+routes.addAll(new CollectionRoutes(backends).routes());
     return routes;
   }
 }

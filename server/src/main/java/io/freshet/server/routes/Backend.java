@@ -1,5 +1,7 @@
 package io.freshet.server.routes;
 
+import io.freshet.server.security.KeyRing;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.assembly.Rebuilds;
@@ -47,7 +49,7 @@ public record Backend(
     ClusterView view,
     Admin admin,
     Rebuilds rebuilds,
-    Metadata metadata,
+    Metadata metadata, KeyRing keyRing,
     Staging staging,
     ShardBackups backups,
     QueryCoordinator queries,
@@ -62,14 +64,14 @@ public record Backend(
   public static final String CLOSED_BY_GAP = "searches and gets are closed";
 
   public boolean isReachedBy(Grant grant) {
-    return grant.isAdmin() || collection.isDefault();
+    return grant.reaches(keyRing);
   }
 
   /** The node's newest map. */
   public ClusterMap map() {
     ClusterMap map = view.map();
     if (map == null) {
-      throw new UnavailableException("this node has not joined its cluster yet");
+      throw new UnavailableException(collection.isDefault() ? "this node has not joined its cluster yet" : "the collection is still being made");
     }
     return map;
   }
@@ -79,12 +81,17 @@ public record Backend(
     Configuration configuration = map().configuration();
     if (configuration == null) {
       throw new InvalidInputException(
-          "the cluster has no configuration yet; run `freshet config apply`");
+          "the cluster has no configuration yet for the collection default; run `freshet config apply`, or name another collection");
     }
     return configuration;
   }
 
-  public boolean isClosed() {
+  public boolean isConfigured() {
+ClusterMap map = view.map();
+return map != null && map.configuration() != null;
+}
+
+public boolean isClosed() {
     ClusterMap map = view.map();
     Configuration configuration = map == null ? null : map.configuration();
     return configuration != null && configuration.restoring() != Restoring.NO;

@@ -1,5 +1,9 @@
 package io.freshet.server.routes;
 
+import io.freshet.control.CollectionId;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
 import io.freshet.model.config.Names;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.server.http.ErrorCode;
@@ -16,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Backends {
   private final Backend first;
   private final Map<String, Backend> byName = new ConcurrentSkipListMap<>();
-  private final List<Consumer<Backend>> dropWatchers = new CopyOnWriteArrayList<>();
+  private final Map<CollectionId, Long> addedAtNanos = new ConcurrentHashMap<>();
+private final List<Consumer<Backend>> dropWatchers = new CopyOnWriteArrayList<>();
 
   /**
    * @param first that of {@code default}
@@ -27,15 +32,35 @@ public final class Backends {
   }
 
   public void add(Backend backend) {
-    byName.put(backend.collection().name(), backend);
+    addedAtNanos.put(backend.collection(), System.nanoTime());
+byName.put(backend.collection().name(), backend);
   }
 
   public void drop(Backend backend) {
     byName.remove(backend.collection().name());
+addedAtNanos.remove(backend.collection());
     dropWatchers.forEach(watcher -> watcher.accept(backend));
   }
 
-  void watchDrops(Consumer<Backend> watcher) {
+  /** Whether this node served the collection at that moment already. */
+boolean wasServedAt(Backend backend, long nanos) {
+Long added = addedAtNanos.get(backend.collection());
+return added != null && added - nanos < 0;
+}
+
+/**
+ * Completes if no collection has this name. A node that was cut off may lack one, so it first brings
+ * its map up to date, and asks for the request again if that brings the collection.
+ */
+public CompletableFuture<Void> requireAbsent(String name) {
+return first.admin().catchUp().thenRun(() -> {
+if (byName.containsKey(name)) {
+throw new UnavailableException("this node has only just heard of the collection " + name + "; send the request again");
+}
+});
+}
+
+public void watchDrops(Consumer<Backend> watcher) {
     dropWatchers.add(watcher);
   }
 
@@ -67,17 +92,18 @@ public final class Backends {
     if (backend != null && backend.isReachedBy(grant)) {
       return backend;
     }
-    if (!grant.isAdmin()) {
-      throw new Refusal(
-          ErrorCode.FORBIDDEN,
-          "the key %s does not reach a collection %s"
-              .formatted(Names.quote(grant.name()), Names.quote(name)));
-    }
-    if (first.view().map() == null) {
-      throw new UnavailableException("this node has not joined its cluster yet");
-    }
-    throw new Refusal(ErrorCode.NOT_FOUND, Names.unknown("collection", name, byName.keySet()));
-  }
+    throw refusal(name, grant);
+}
+
+/** What a caller is told of a collection that does not exist, or that its key does not reach. */
+public Refusal refusal(String name, Grant grant) {
+if (first.view().map() == null) {
+return new Refusal(ErrorCode.UNAVAILABLE, "this node has not joined its cluster yet");
+}
+return grant.isAdmin()
+ ? new Refusal(ErrorCode.UNKNOWN_COLLECTION, Names.unknown("collection", name, byName.keySet()))
+ : new Refusal(ErrorCode.FORBIDDEN, "the key %s does not reach a collection %s".formatted(Names.quote(grant.name()), Names.quote(name)));
+}
 
   /** The names of the collections that a key reaches, in order. */
   public List<String> names(Grant grant) {

@@ -53,7 +53,8 @@ enum LateCopies {
           entry("PUT /v1/backup/restore/rows", ARE_HARMLESS),
           entry("PUT /v1/backup/restore/parts", ARE_HARMLESS),
           entry("PUT /v1/backup/state", LOSE_THEIR_TURN),
-          entry("POST /v1/keys", LOSE_THEIR_TURN),
+          entry("DELETE /v1/collections/{collection}", LOSE_THEIR_TURN),
+entry("POST /v1/keys", LOSE_THEIR_TURN),
           entry("DELETE /v1/keys/{name}", LOSE_THEIR_TURN));
 
   /** It throws for a route that may change something and is not listed. */

@@ -5,6 +5,9 @@ info:
   description: >-
     Keeps one search index current with many sources. `x-roles` lists the roles of which a key
     needs one; admin has them all. A loopback cluster without credentials asks for no key.
+    The paths below that concern items, sources or the configuration are those of the collection
+    `default`. For another collection, put `/v1/collections/NAME` in place of `/v1`. There,
+    `PUT /config` also makes the collection.
 servers:
   - url: http://127.0.0.1:7400
 security:
@@ -918,6 +921,45 @@ paths:
               schema: {type: object, required: [done, left], properties: {done: {type: boolean}, left: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/collections:
+    get:
+      operationId: listCollections
+      summary: The collections that the key reaches.
+      x-roles: [search, hidden, write, feed, monitor, admin]
+      responses:
+        "200":
+          description: The collections, in the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [collections]
+                properties:
+                  collections:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, id, configuration, shards]
+                      properties:
+                        name: {type: string}
+                        id: {type: string, description: "Unlike the name, it is never used again."}
+                        configuration: {type: integer, description: "The version in force, or 0 if there is none."}
+                        shards: {type: integer}
+                        items: {type: integer, description: "Only for the role monitor, and only if every shard answered."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/collections/{collection}:
+    delete:
+      operationId: dropCollection
+      summary: Removes a collection and all its items for good.
+      x-roles: [admin]
+      parameters:
+        - {name: collection, in: path, required: true, schema: {type: string}}
+        - {name: "yes", in: query, schema: {type: boolean}, description: It must be true.}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/keys:
     get:
       operationId: listKeys
@@ -1489,6 +1531,7 @@ components:
         groups: {$ref: "#/components/schemas/Names"}
         filter: {type: object, description: "As in a search. The key reads only the items that pass it."}
         fields: {$ref: "#/components/schemas/Names"}
+        collections: {$ref: "#/components/schemas/Names"}
         suspended: {type: boolean, readOnly: true, description: Present while a recovery keeps the key out of force.}
     Source:
       type: object
@@ -1671,7 +1714,7 @@ components:
           additionalProperties: false
           properties:
             code:
-              enum: [invalid, unauthenticated, forbidden, not_found, method_not_allowed, too_slow, conflict,
+              enum: [invalid, unauthenticated, forbidden, not_found, unknown_collection, method_not_allowed, too_slow, conflict,
                      outdated, too_large, throttled, internal, unavailable, stale, timeout]
             message: {type: string}
             retry: {type: boolean}

@@ -1,5 +1,7 @@
 package io.freshet.server.security;
 
+import io.freshet.control.CollectionId;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,11 +59,11 @@ class KeysTest {
     assertThat(elsewhere.check(secret).join().orElseThrow().meaning()).isNull();
     Configuration present = Configuration.parse(FilterMeaningTest.YAML);
 
-    world.runFor(Keys.recordMeanings(metadata, present).join());
+    world.runFor(Keys.recordMeanings(ofDefault(metadata), present).join());
 
     assertThat(elsewhere.check(secret).join().orElseThrow().sight().types())
         .containsOnlyKeys("catalog.at");
-    assertThat(Keys.recordMeanings(metadata, present).join()).isZero();
+    assertThat(Keys.recordMeanings(ofDefault(metadata), present).join()).isZero();
   }
 
   /** What a recovery does, from a surviving store that holds these values. */
@@ -95,7 +97,7 @@ class KeysTest {
         .filteredOn(Keys.Listed::isSuspended)
         .map(key -> key.grant().name())
         .containsExactly("admin", "site");
-    assertThat(Keys.export(metadata).join()).containsOnlyKeys("ops", "site");
+    assertThat(Keys.export(ofDefault(metadata)).join()).containsOnlyKeys("ops", "site");
     assertThatThrownBy(() -> here.revoke("ops").join()).hasMessageContaining("last admin key");
 
     assertThat(here.resume("site").join()).isTrue();
@@ -215,9 +217,9 @@ class KeysTest {
     start("renewed", renewed).revoke("admin").join();
 
     FakeMetadata restored = new FakeMetadata();
-    Map<String, JsonNode> exported = Keys.export(metadata).join();
-    Keys.restore(restored, exported.get("ops"), _ -> true).join();
-    exported.values().forEach(key -> Keys.restore(restored, key, _ -> true).join());
+    Map<String, JsonNode> exported = Keys.export(ofDefault(metadata)).join();
+    Keys.restore(ofDefault(restored), exported.get("ops"), _ -> true).join();
+    exported.values().forEach(key -> Keys.restore(ofDefault(restored), key, _ -> true).join());
     for (Metadata cluster : List.of(metadata, restored)) {
       for (String key : List.of(ADMIN, renewed)) {
         Keys keys = new Keys(world.node("later").restart(), view, cluster, Secrets.digest(key));
@@ -232,11 +234,11 @@ class KeysTest {
     here.revoke("admin").join();
     Keys renewed = start("renewed", Secrets.newKey());
     world.await(renewed.revoke("ops"));
-    JsonNode revocation = Keys.export(metadata).join().get("admin/" + Secrets.digest(ADMIN));
+    JsonNode revocation = Keys.export(ofDefault(metadata)).join().get("admin/" + Secrets.digest(ADMIN));
 
-    assertThat(Keys.restore(new FakeMetadata(), revocation, renewed::isFirstAdmin))
+    assertThat(Keys.restore(ofDefault(new FakeMetadata()), revocation, renewed::isFirstAdmin))
         .isCompletedWithValue(true);
-    assertThat(Keys.restore(new FakeMetadata(), revocation, here::isFirstAdmin))
+    assertThat(Keys.restore(ofDefault(new FakeMetadata()), revocation, here::isFirstAdmin))
         .isCompletedExceptionally();
   }
 
@@ -443,7 +445,9 @@ class KeysTest {
     return new Keys(world.node(node).restart(), view, metadata, Secrets.digest(firstAdminKey));
   }
 
-  private static final class FakeMetadata implements Metadata {
+  private static KeyRing ofDefault(Metadata metadata) { return KeyRing.of(metadata, CollectionId.DEFAULT, ""); }
+
+private static final class FakeMetadata implements Metadata {
     final SortedMap<String, Entry> entries = new TreeMap<>();
     boolean down;
     int reads;

@@ -1,5 +1,8 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.control.CollectionId;
+import java.sql.Statement;
+
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.Metadata;
@@ -73,7 +76,16 @@ public final class LeftSlots {
     return new Note(source, server, login, configuration.version(), "");
   }
 
-  /** Starts the work, for one node of the cluster. */
+  public static boolean mayMakeSlots(Configuration configuration) {
+return configuration.sources().values().stream().anyMatch(block -> block.path("type").asString("").equals("postgres"));
+}
+
+/** Whether any source, present or former, may still have a slot. */
+public static CompletableFuture<Boolean> areLeft(Metadata metadata) {
+return metadata.count(PREFIX).thenApply(notes -> notes > 0);
+}
+
+/** Starts the work, for one node of the cluster. */
   public static Running start(Context context, Activity activity) {
     return Task.light(
         "left-slots",
@@ -118,6 +130,11 @@ public final class LeftSlots {
       if (Database.column(connection, "select system_identifier from pg_control_system()")
           .contains(note.server())) {
         slots.dropAll(connection);
+if (CollectionId.isOfAnother(context.clusterId())) {
+try (Statement statement = connection.createStatement()) {
+statement.execute("DROP PUBLICATION IF EXISTS " + Slots.publicationOf(context.clusterId(), note.source()));
+}
+}
       }
       forget(context, note);
     } catch (SQLException | InvalidInputException e) {

@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.sources.stream.Source.Problem;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -58,6 +60,13 @@ public final class PostgresSource implements Source {
    * @throws InvalidInputException naming the cause and the place
    */
   public PostgresSource(String name, Setting block, Configuration configuration) {
+this(name, block, configuration, "");
+}
+
+/**
+ * @param collectionId as {@link Context#clusterId}
+ */
+public PostgresSource(String name, Setting block, Configuration configuration, String collectionId) {
     this.name = name;
     block.allowOnly(
         "type",
@@ -74,7 +83,7 @@ public final class PostgresSource implements Source {
     namesAuditRate = block.get("audit_per_second").isGiven();
     snapshotReaders = Settings.integer(block.get("snapshot_readers"), 1, 256, 8);
     managesPublication = !block.get("publication").isGiven();
-    publication = Settings.text(block.get("publication"), Slots.sqlName(name));
+    publication = Settings.text(block.get("publication"), Slots.publicationOf(collectionId, name));
     if (!publication.matches("[a-z_][a-z0-9_]{0,62}")) {
       throw block.get("publication").error("use lower-case letters, digits and '_'");
     }

@@ -1,5 +1,7 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.control.CollectionId;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -88,14 +90,17 @@ final class Slots {
     isSince06 = context::isSince06;
     lastEpoch = new Stored<>(metadata, LAST_NUMBER, Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
-    prefix =
-        "%s_%08x_"
-            .formatted(
-                sqlName(source),
-                Hashing.murmur3_32_fixed()
-                    .hashString(context.clusterId() + "/" + source, UTF_8)
-                    .asInt());
-  }
+    prefix = nameIn(context.clusterId(), source) + "_";
+}
+
+private static String nameIn(String collectionId, String source) {
+return "%s_%08x".formatted(sqlName(source), Hashing.murmur3_32_fixed().hashString(collectionId + "/" + source, UTF_8).asInt());
+}
+
+/** The one that a connector manages. Two collections may have sources of one name in one database. */
+static String publicationOf(String collectionId, String source) {
+return CollectionId.isOfAnother(collectionId) ? nameIn(collectionId, source) : sqlName(source);
+}
 
   /** A name for the source that needs no quotes, and leaves room for a suffix. */
   static String sqlName(String source) {

@@ -132,7 +132,7 @@ public final class BackupState {
       if (!folded.fields().isEmpty() && backend.environment().level().isSince06()) {
         entries.add(new Entry(FOLDED, "", Bodies.MAPPER.valueToTree(folded)));
       }
-      Task.await(Keys.export(backend.metadata()))
+      Task.await(Keys.export(backend.keyRing()))
           .forEach((name, value) -> entries.add(new Entry(KEY, name, value)));
       return new Page(entries, startOf(sources.nextWithLetters("")));
     }
@@ -185,7 +185,7 @@ public final class BackupState {
           case GAP -> sources.restoreGap(entry.value());
           case IMPORT -> sources.restoreCompleteImport(entry.name(), entry.value());
           case KEY -> {
-            if (!Task.await(Keys.restore(backend.metadata(), entry.value(), mayBeFirstAdmin))) {
+            if (!Task.await(Keys.restore(backend.keyRing(), entry.value(), mayBeFirstAdmin))) {
               namesTaken.add(entry.name());
             }
           }

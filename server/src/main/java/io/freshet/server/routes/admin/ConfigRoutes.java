@@ -1,5 +1,9 @@
 package io.freshet.server.routes.admin;
 
+import io.freshet.control.ClusterMap;
+import io.freshet.search.index.StoredKeywords.Count;
+import io.freshet.consensus.wire.Standing;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -123,7 +127,7 @@ public final class ConfigRoutes {
             call -> yaml(call).thenCompose(backend.rebuilds()::plan).thenCompose(this::preview)));
   }
 
-  private static CompletableFuture<String> yaml(Call call) {
+  static CompletableFuture<String> yaml(Call call) {
     return call.body()
         .thenApply(body -> {
           if (!Utf8.isWellFormed(body)) {
@@ -241,7 +245,7 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Reply> install(Plan plan) {
-    return Keys.recordMeanings(backend.metadata(), plan.present())
+    return Keys.recordMeanings(backend.keyRing(), plan.present())
         .thenCompose(backend::pause)
         .thenCompose(_ -> backend.rebuilds().install(plan))
         .thenCompose(this::applied);
@@ -272,7 +276,7 @@ public final class ConfigRoutes {
         });
   }
 
-  private CompletableFuture<Reply> applied(Plan plan) {
+  CompletableFuture<Reply> applied(Plan plan) {
     return awaitInForce(plan, backend.environment().loop().nanoTime() + MAX_WAIT.toNanos());
   }
 
@@ -369,9 +373,10 @@ public final class ConfigRoutes {
   /** A configuration is in force once every shard's log holds it. */
   private CompletableFuture<Reply> awaitInForce(Plan plan, long deadline) {
     long version = plan.next().version();
-    return backend
-        .shardStatuses(backend.map())
-        .thenCompose(statuses -> {
+    ClusterMap map = backend.view().map();
+// A new collection has no shard for a moment.
+CompletableFuture<List<Optional<Staging.ShardStatus>>> shards = map == null ? completedFuture(List.of(Optional.empty())) : backend.shardStatuses(map);
+return shards.thenCompose(statuses -> {
           if (statuses.stream()
               .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
             return completedFuture(outline(plan, plan.next().building() == null, null, null));
@@ -400,7 +405,12 @@ public final class ConfigRoutes {
             question));
   }
 
-  /** Groups and fields only: the settings of sources and lookups may hold secrets. */
+  /** A new collection has no item that its configuration could reveal. */
+static Reply previewOfFirst(Plan plan) {
+return Reply.value(new Outline(plan.next().version(), false, plan.target().index(), plan.steps(), false, Reveals.Count.NONE, null));
+}
+
+/** Groups and fields only: the settings of sources and lookups may hold secrets. */
   private static Reply schema(Configuration configuration) {
     return Reply.object(out -> {
       out.writeNumberProperty("version", configuration.version());

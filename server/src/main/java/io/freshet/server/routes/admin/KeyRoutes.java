@@ -1,5 +1,8 @@
 package io.freshet.server.routes.admin;
 
+import io.freshet.server.routes.Backends;
+import io.freshet.control.CollectionId;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
@@ -44,7 +47,7 @@ public final class KeyRoutes {
       @Nullable List<String> roles,
       @Nullable List<String> groups,
       @Nullable ObjectNode filter,
-      @Nullable List<String> fields) {}
+      @Nullable List<String> fields, @Nullable List<String> collections) {}
 
   /**
    * @param suspended null unless it is
@@ -59,10 +62,10 @@ public final class KeyRoutes {
 
   private final @Nullable Keys keys;
 
-  private final Backend backend;
+  private final Backends backends;
 
-  public KeyRoutes(Backend backend, @Nullable Keys keys) {
-    this.backend = backend;
+  public KeyRoutes(Backends backends, @Nullable Keys keys) {
+    this.backends = backends;
     this.keys = keys;
   }
 
@@ -75,22 +78,34 @@ public final class KeyRoutes {
                     .list()
                     .thenApply(grants ->
                         Reply.value(
-                            Map.of("keys", grants.stream().map(KeyRoutes::listed).toList())))),
+                            Map.of("keys", grants.stream().map(this::listed).toList())))),
         Route.post(
             "/v1/keys",
-            call -> call.body().thenCompose(body -> create(toGrant(Bodies.read(body, Key.class))))),
+            call -> call.body().thenCompose(body -> create(Bodies.read(body, Key.class)))),
         Route.delete("/v1/keys/{name}", call -> revoke(call.path("name"))),
         Route.post("/v1/keys/{name}/resume", call -> resume(call.path("name"))));
   }
 
-  private CompletableFuture<Reply> create(Grant grant) {
-    return withMeaning(grant)
+  private CompletableFuture<Reply> create(Key key) {
+// An old map would bind the key to a collection that has been dropped since.
+return (key.collections() == null ? CompletableFuture.allOf() : backends.first().admin().catchUp())
+ .thenCompose(_ -> { List<Backend> reached = reachedBy(key); return withMeaning(toGrant(key, reached), reached.getFirst()); })
         .thenCompose(keys()::create)
         .thenApply(secret ->
             Reply.value(Map.of("key", secret)).withHeaders(Map.of("Cache-Control", "no-store")));
   }
 
-  private CompletableFuture<Grant> withMeaning(Grant grant) {
+  private List<Backend> reachedBy(Key key) {
+if (key.collections() == null) {
+return List.of(backends.first());
+}
+if (key.collections().isEmpty() || key.collections().size() > CollectionId.MOST) {
+throw new InvalidInputException("\"collections\" must name 1 to " + CollectionId.MOST + " collections");
+}
+return key.collections().stream().distinct().map(name -> backends.named(String.valueOf(name), Grant.LOOPBACK)).toList();
+}
+
+private CompletableFuture<Grant> withMeaning(Grant grant, Backend backend) {
     ObjectNode filter = grant.filter();
     return filter == null
         ? CompletableFuture.completedFuture(grant)
@@ -133,11 +148,11 @@ public final class KeyRoutes {
     return new Refusal(ErrorCode.NOT_FOUND, "there is no key named " + Names.quote(name));
   }
 
-  private static Listed listed(Keys.Listed key) {
+  private Listed listed(Keys.Listed key) {
     return new Listed(describe(key.grant()), key.isSuspended() ? true : null);
   }
 
-  private Grant toGrant(Key key) {
+  private static Grant toGrant(Key key, List<Backend> reached) {
     if (key.roles() == null || key.roles().isEmpty()) {
       throw new InvalidInputException("a key needs at least one of \"roles\"");
     }
@@ -163,12 +178,17 @@ public final class KeyRoutes {
             key.fields(),
             null);
     if (key.filter() != null || key.fields() != null) {
-      checkBounds(grant);
-    }
-    return grant;
+      checkBounds(grant, reached); }
+if (grant.isAdmin() && key.collections() != null) {
+throw new InvalidInputException("an admin's key reaches every collection, so it takes no \"collections\"");
+}
+return grant.in(reached.stream().map(Backend::keyRing).toList());
   }
 
-  private void checkBounds(Grant grant) {
+  private static void checkBounds(Grant grant, List<Backend> reached) {
+if (reached.size() > 1) {
+throw new InvalidInputException("a key with a \"filter\" or \"fields\" can reach only one collection");
+}
     if (!BINDABLE.containsAll(grant.permissions())) {
       throw new InvalidInputException(
           "a key with a \"filter\" or \"fields\" can have only the roles search, hidden and feed");
@@ -177,17 +197,21 @@ public final class KeyRoutes {
       throw new InvalidInputException(
           "a key's \"filter\" and \"fields\" may have at most " + MAX_BOUND_CHARS + " characters");
     }
-    grant.sight().check(backend.configuration());
+    grant.sight().check(reached.getFirst().configuration());
   }
 
-  private static Key describe(Grant grant) {
+  private Key describe(Grant grant) {
     return new Key(
         grant.name(),
         grant.permissions().stream().sorted().map(Permission::label).toList(),
         grant.groups().stream().sorted().toList(),
         grant.filter(),
-        grant.fields());
-  }
+        grant.fields(), grant.collections() == null ? null : grant.collections().entrySet().stream().map(this::describe).sorted().toList()); }
+
+private String describe(Map.Entry<String, String> bound) {
+Backend now = backends.find(bound.getValue());
+return bound.getValue() + (now != null && now.keyRing().id().equals(bound.getKey()) ? "" : " (dropped)");
+}
 
   private Keys keys() {
     if (keys == null) {

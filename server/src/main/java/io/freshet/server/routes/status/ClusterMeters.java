@@ -68,23 +68,13 @@ final class ClusterMeters {
         self.equals(control.leader())
             ? backend.attempt(backend.sources().audits())
             : completedFuture(Optional.empty());
-    var badStores = backend.askConsensus(consensus -> consensus.badStores().size());
-    var awaited = backend.askConsensus(consensus -> consensus.awaitedWitnesses().size());
-    return CompletableFuture.allOf(shards, sources, audits, badStores, awaited)
+    return CompletableFuture.allOf(shards, sources, audits, refreshNode(map, control, executor))
         .thenRunAsync(
             () -> {
-              recordNodes(map, control);
               if (map != null) {
                 recordStaleness(backend.staleness());
               }
-              badStores
-                  .join()
-                  .ifPresent(count ->
-                      set("stores.bad", "Stores of this node that are damaged or failing", count));
-              awaited
-                  .join()
-                  .ifPresent(count ->
-                      set("witnesses.awaited", "Peers that must confirm this node's disk", count));
+              
               recordShards(map == null ? null : map.configuration(), shards.join());
               recordSources(sources.join().orElse(List.of()));
               recordAudits(Maps.uniqueIndex(audits.join().orElse(List.of()), AuditStatus::group));
@@ -92,7 +82,18 @@ final class ClusterMeters {
             executor);
   }
 
-  private void recordNodes(@Nullable ClusterMap map, ControlStatus control) {
+  /** What concerns no collection is reported once, with {@code default}. */
+private CompletableFuture<Void> refreshNode(@Nullable ClusterMap map, ControlStatus control, Executor executor) {
+if (!backend.collection().isDefault()) { return CompletableFuture.allOf(); }
+return backend.askConsensus(consensus -> consensus.badStores().size())
+ .thenAcceptBothAsync(backend.askConsensus(consensus -> consensus.awaitedWitnesses().size()), (badStores, awaited) -> {
+recordNodes(map, control);
+badStores.ifPresent(count -> set("stores.bad", "Stores of this node that are damaged or failing", count));
+awaited.ifPresent(count -> set("witnesses.awaited", "Peers that must confirm this node's disk", count));
+}, executor);
+}
+
+private void recordNodes(@Nullable ClusterMap map, ControlStatus control) {
     Collection<NodeInfo> nodes = map == null ? List.of() : map.nodes().values();
     set(
         "control.reachable",

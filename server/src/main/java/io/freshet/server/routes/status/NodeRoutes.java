@@ -1,5 +1,11 @@
 package io.freshet.server.routes.status;
 
+import io.freshet.server.routes.Backends;
+import io.freshet.control.CollectionId;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.stream.Stream;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -24,19 +30,20 @@ public final class NodeRoutes {
   private final Backend backend;
   private final WarmUp warmUp;
   private final PrometheusMeterRegistry meters;
-  private final ClusterMeters cluster;
+  private final Backends backends;
+private final Map<CollectionId, ClusterMeters> gauges = new ConcurrentHashMap<>();
 
-  public NodeRoutes(Backend backend, WarmUp warmUp, PrometheusMeterRegistry meters) {
-    this.backend = backend;
+  public NodeRoutes(Backends backends, WarmUp warmUp, PrometheusMeterRegistry meters) {
+    this.backends = backends; backend = backends.first();
     this.warmUp = warmUp;
     this.meters = meters;
-    cluster = new ClusterMeters(backend);
+    backends.watchDrops(dropped -> gauges.remove(dropped.collection()));
   }
 
   public List<Route> routes() {
     return List.of(
         Route.get("/health/live", _ -> live()).allowEveryone(),
-        Route.get("/health/ready", _ -> ready()).allowEveryone().provided(backend::requireOpen),
+        Route.get("/health/ready", _ -> ready()).allowEveryone().provided(this::requireAnyOpen),
         Route.get("/v1/node", _ -> completedFuture(Reply.value(Usage.of(backend.environment()))))
             .allow(Permission.MONITOR)
             .forRecovery(),
@@ -45,8 +52,7 @@ public final class NodeRoutes {
   }
 
   private CompletableFuture<Reply> metrics(Call call) {
-    return cluster
-        .refresh(call.eventLoop())
+    return CompletableFuture.allOf(backends.all().stream().map(each -> gauges.computeIfAbsent(each.collection(), _ -> new ClusterMeters(each)).refresh(call.eventLoop())).toArray(CompletableFuture[]::new))
         .thenApply(_ ->
             Reply.of(
                 "text/plain; version=0.0.4; charset=utf-8", () -> meters.scrape().getBytes(UTF_8)));
@@ -67,13 +73,24 @@ public final class NodeRoutes {
     return require("live", backend.pause(Duration.ZERO).thenApply(_ -> true));
   }
 
-  /** The node is ready if it has started and can read the cut, which every query needs. */
+  /** A load balancer must go on sending to the others while one collection is restored. */
+private void requireAnyOpen() {
+if (serving().isEmpty() && backends.all().stream().anyMatch(Backend::isClosed)) {
+throw new UnavailableException(Backend.CLOSED);
+}
+}
+
+private Optional<Backend> serving() {
+return Stream.concat(Stream.of(backend), backends.all().stream()).filter(each -> each.isConfigured() && !each.isClosed()).findFirst();
+}
+
+/** The node is ready if it has started and can read the cut, which every query needs. */
   private CompletableFuture<Reply> ready() {
     return require(
         "ready",
         backend.view().map() == null || !warmUp.problems().isEmpty()
             ? failedFuture(new UnavailableException("not started"))
-            : backend.queries().await(Fence.NONE, Duration.ofSeconds(1)));
+            : serving().orElse(backend).queries().await(Fence.NONE, Duration.ofSeconds(1)));
   }
 
   /** These routes are public, so they give no reason. */
