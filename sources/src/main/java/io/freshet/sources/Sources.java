@@ -1,5 +1,7 @@
 package io.freshet.sources;
 
+import io.freshet.control.CollectionId;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -183,6 +185,18 @@ public final class Sources implements AutoCloseable {
 
   /** Contacts each source's server from here, and says what would keep it from working. */
   public static List<Finding> check(Configuration configuration) {
+return check(configuration, "");
+}
+
+/** The same for a collection other than {@code default}, whose id is not known before it is made. */
+public static List<Finding> checkForAnotherCollection(Configuration configuration) {
+return check(configuration, new CollectionId(1, "").idIn("")).stream()
+ .map(found -> found.fix().contains("CREATE PUBLICATION") && !configuration.sources().getOrDefault(found.source(), MissingNode.getInstance()).has("publication")
+   ? new Finding(found.source(), found.problem(), found.fix() + " Then name it in the source's `publication`.") : found)
+ .toList();
+}
+
+private static List<Finding> check(Configuration configuration, String collectionId) {
     List<Finding> findings = new ArrayList<>();
     Set<String> planned = new HashSet<>();
     Secrets secrets = new Secrets();
@@ -190,7 +204,7 @@ public final class Sources implements AutoCloseable {
         (name, problems) ->
             problems.forEach(problem ->
                 findings.add(new Finding(name, secrets.redact(problem.what()), problem.fix())));
-    Blocks blocks = new Blocks(configuration);
+    Blocks blocks = new Blocks(configuration, () -> true, collectionId);
     blocks.sources.forEach((name, source) -> report.accept(name, source.check(secrets, planned)));
     for (GroupSpec group : configuration.groups()) {
       LookupSettings lookup = blocks.lookups.get(group.id());

@@ -1,5 +1,13 @@
 package io.freshet.cli.backup;
 
+import java.util.ArrayList;
+import io.freshet.client.FreshetException;
+import java.util.LinkedHashMap;
+import io.freshet.model.config.Names;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.SequencedMap;
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
@@ -24,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "backup",
     header = "Copies a serving cluster to a folder. Each later run adds a restore point.",
-    description = "Example: freshet backup /backups/freshet")
+    description = {"Example: freshet backup /backups/freshet", "It copies all collections, or those that --collection names.", ""})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -41,39 +49,60 @@ public final class BackupCommand extends RemoteCommand {
       description = "Keeps the restore points that cover the last N days (default: 14).")
   private int keepDays = 14;
 
-  @Override
+  /** Here the flag names those that are copied, and without it all are. */
+@Override protected String collection() { return FolderContents.DEFAULT; }
+
+@Override
   protected int run(FreshetClient client) throws IOException {
     if (keepDays < 0) {
       throw new InvalidInputException("--keep-days cannot be negative");
     }
-    BackupRun.Result taken = Calls.asCommand(() -> take(client));
-    return print(
-        Bodies.MAPPER.valueToTree(taken),
-        _ ->
-            say(
-                "%s backup of %,d changes is in %s."
-                    .formatted(
-                        taken.incremental() ? "An incremental" : "A full", taken.lines(), folder)));
-  }
+    Map<String, Boolean> existing = FolderContents.inCluster(client);
+List<String> names = chosenAmong(existing);
+FolderContents.note(folder, names, existing.keySet());
+SequencedMap<String, ObjectNode> results = new LinkedHashMap<>();
+List<String> lines = new ArrayList<>();
+for (String name : names) {
+Location into = FolderContents.folderOf(folder, name);
+try {
+BackupRun.Result taken = Calls.asCommand(() -> take(client.collection(name), name, into));
+results.put(name, Bodies.MAPPER.valueToTree(taken));
+lines.add("%s backup of %,d changes is in %s.".formatted(taken.incremental() ? "An incremental" : "A full", taken.lines(), into));
+} catch (CommandException | FreshetException | InvalidInputException failure) {
+if (names.size() == 1) { throw failure; }
+// One that is being restored must not keep the others from their backups.
+err().println("freshet: the collection " + name + " was not backed up: " + failure.getMessage());
+}
+}
+if (!results.isEmpty()) { print(FolderContents.summary(results), _ -> lines.forEach(this::say)); }
+return results.size() == names.size() ? 0 : 1;
+}
 
-  private BackupRun.Result take(FreshetClient client) throws IOException, InterruptedException {
+private List<String> chosenAmong(Map<String, Boolean> existing) {
+for (String name : namedCollections()) {
+if (!existing.containsKey(name)) { throw new InvalidInputException(Names.unknown("collection", name, existing.keySet())); }
+}
+return !namedCollections().isEmpty() ? namedCollections().stream().distinct().toList()
+ : existing.keySet().stream().filter(name -> existing.size() == 1 || requireNonNull(existing.get(name))).toList();
+}
+
+private BackupRun.Result take(FreshetClient client, String collection, Location folder) throws IOException, InterruptedException {
     Path path = folder.path();
     BackupOrder order =
         new BackupOrder(
             path == null ? folder.toString() : path.toAbsolutePath().toString(), full, keepDays);
     boolean hasJobs =
         new CarriedBackup(client, order).start().formatOfRows() >= Manifest.FIRST_WITH_BLOCKS;
-    try (FreshetClient patient = connect(PATIENCE);
+    try (FreshetClient patient = connect(PATIENCE).collection(collection);
         Narrator narrator = new Narrator(err())) {
       JobFollower job = new JobFollower(patient, order.jobName(), narrator);
-      return path == null && hasJobs && nodesSeeTheFolder(job)
-          ? byTheNodes(job, order)
+      return path == null && hasJobs && nodesSee(folder, job) ? byTheNodes(job, order, folder)
           : new CarriedBackup(patient, order).run(folder, client, narrator);
     }
   }
 
   /** Under another endpoint, the same URL may be a stranger's bucket. */
-  private boolean nodesSeeTheFolder(JobFollower job) throws IOException {
+  private static boolean nodesSee(Location folder, JobFollower job) throws IOException {
     Location probe = folder.resolve(".probe-" + UUID.randomUUID());
     probe.replace(new byte[1]);
     try {
@@ -84,7 +113,7 @@ public final class BackupCommand extends RemoteCommand {
   }
 
   /** A job that began before this command may lack the writes since, so another must follow it. */
-  private BackupRun.Result byTheNodes(JobFollower job, BackupOrder order)
+  private static BackupRun.Result byTheNodes(JobFollower job, BackupOrder order, Location folder)
       throws IOException, InterruptedException {
     String id = UUID.randomUUID().toString();
     Request submit = Request.of("POST", "/v1/backup/jobs");

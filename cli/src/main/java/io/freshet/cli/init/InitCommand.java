@@ -1,5 +1,8 @@
 package io.freshet.cli.init;
 
+import io.freshet.control.CollectionId;
+import com.google.common.base.Strings;
+
 import com.google.common.base.Ascii;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.files.FileOptions;
@@ -62,7 +65,10 @@ public final class InitCommand implements Subcommand {
       description = "The owner group's name (default: ${DEFAULT-VALUE}).")
   private String group = "catalog";
 
-  @Mixin private FileOptions options = new FileOptions();
+  @Option(names = "--collection", paramLabel = "NAME", defaultValue = "${env:FRESHET_COLLECTION}", description = "The collection that the draft is for (default: FRESHET_COLLECTION).")
+private @Nullable String collection;
+
+@Mixin private FileOptions options = new FileOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -78,7 +84,7 @@ public final class InitCommand implements Subcommand {
       throw new InvalidInputException("give a FILE, or both --postgres and --table");
     }
     String yaml =
-        "# A draft. Check each type: text is searched by its words, a keyword is matched whole.\n"
+        "# A draft. Check each type: text is searched by its words, a keyword is matched whole.\n" + (Strings.isNullOrEmpty(collection) ? "" : "# Apply it with: freshet config apply FILE --collection " + CollectionId.checkName(collection) + "\n")
             + YAMLMapper.builder()
                 .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER, YAMLWriteFeature.SPLIT_LINES)
                 .enable(

@@ -53,7 +53,7 @@ public final class Api {
     Backend first = backends.first();
     Commands commands = new Commands(first);
     CollectionRouter status =
-        new CollectionRouter(backends, backend -> new StatusRoutes(backend, warmUp).routes(), List.of());
+        new CollectionRouter(backends, backend -> new StatusRoutes(backend, backends, warmUp).routes(), List.of());
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(backends, warmUp, meters).routes());
     routes.addAll(new RecoveryRoutes(first, keys).routes());

@@ -1685,6 +1685,18 @@ components:
               owed_ms: {type: integer}
               behind_ms: {type: integer, description: "`unserved_ms` plus the delay of its sources. Absent if that is unknown."}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        collections:
+          type: array
+          description: At the plain path, the other collections that the key reaches, if the cluster has any.
+          items:
+            type: object
+            properties:
+              name: {type: string}
+              healthy: {type: boolean}
+              partial: {type: boolean}
+              items: {type: integer}
+              shards: {type: integer}
+              configuration: {type: integer}
         source_audits:
           type: array
           description: Each group's background audit against its source. The counts are of all its passes.

@@ -1,5 +1,9 @@
 package io.freshet.testbed.api;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Streams;
+import io.freshet.client.Tokens;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,9 +89,14 @@ final class Caller {
 
   private final String url;
 
-  Caller(String url) {
-    this.url = url;
-  }
+  private final @Nullable String collection;
+
+Caller(String url) { this(url, null); }
+
+private Caller(String url, @Nullable String collection) { this.url = url; this.collection = collection; }
+
+/** The same node, with every path and command meant for this collection. */
+Caller in(String name) { return new Caller(url, name); }
 
   static Run freshet(String... arguments) {
     StringWriter out = new StringWriter();
@@ -108,7 +117,7 @@ final class Caller {
   /** Runs a command against this node. */
   Run command(Object... arguments) {
     return freshet(
-        Stream.concat(Stream.of(arguments).map(Object::toString), Stream.of("--url", url))
+        Streams.concat(Stream.of(arguments).map(Object::toString), Stream.of("--url", url), Stream.ofNullable(collection).map("--collection="::concat))
             .toArray(String[]::new));
   }
 
@@ -168,7 +177,7 @@ final class Caller {
     headers.putAll(again.headers().map());
     Stream.of(first, again)
         .flatMap(answer -> answer.headers().firstValue("Freshet-Token").stream())
-        .reduce((one, other) -> Fence.parse(one).merge(Fence.parse(other)).toString())
+        .reduce((one, other) -> { Tokens both = new Tokens(); both.add(one); both.add(other); return both.merged(); })
         .ifPresent(token -> headers.put("Freshet-Token", List.of(token)));
     return HttpHeaders.of(headers, (_, _) -> true);
   }
@@ -180,7 +189,7 @@ final class Caller {
 
   Answer send(String method, String target, byte[] body, String... headers) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + target))
+        HttpRequest.newBuilder(URI.create(url + (collection == null ? target : target.replaceFirst("^/v1/", "/v1/collections/" + collection + "/"))))
             .timeout(Duration.ofMinutes(2))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     if (headers.length > 0) {
@@ -189,7 +198,7 @@ final class Caller {
     HttpResponse<String> response =
         HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
-    check(method, response.uri().getRawPath(), answer);
+    check(method, response.uri().getRawPath().replaceFirst("^/v1/collections/[^/]+/", "/v1/"), answer);
     return answer;
   }
 

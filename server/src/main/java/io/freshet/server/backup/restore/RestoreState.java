@@ -50,7 +50,7 @@ public record RestoreState(
     Optional<Configuration> present = configuration(backend);
     if (present.isPresent() && (!present.get().sources().isEmpty() || hasRows(backend))) {
       throw new InvalidInputException(
-          "this cluster has sources, or has been written to; restore into a new one");
+          "this cluster has sources, or has been written to; restore into a new one, or into a new collection with --collection");
     }
   }
 

@@ -55,9 +55,17 @@ record ClusterStatus(
     List<Shard> shards,
     Map<String, Freshness> groups,
     List<SourceStatus> sources,
-    List<AuditStatus> sourceAudits) {
+    List<AuditStatus> sourceAudits, @Nullable List<Other> collections) {
 
-  private static final int MAX_PROBLEMS = 50;
+/** A collection beside the one that the other figures are of. */
+record Other(String name, boolean healthy, boolean partial, long items, int shards, long configuration) {}
+
+ClusterStatus withOthers(List<String> theirProblems, List<Other> others) {
+List<String> all = Stream.concat(problems.stream(), theirProblems.stream()).distinct().limit(2 * MAX_PROBLEMS).toList();
+return new ClusterStatus(all.isEmpty(), partial, all, warnings, cluster, configuration, items, node, control, splitting, nodes, shards, groups, sources, sourceAudits, others);
+}
+
+private static final int MAX_PROBLEMS = 50;
   private static final Set<String> WORKING_SOURCE_STATES = Set.of("snapshot", "running");
 
   record Control(
@@ -126,9 +134,7 @@ record ClusterStatus(
         null,
         List.of(),
         List.of(),
-        Map.of(),
-        List.of(),
-        List.of());
+        Map.of(), List.of(), List.of(), null);
   }
 
   static ClusterStatus of(
@@ -219,11 +225,9 @@ record ClusterStatus(
             .toList(),
         shards,
         groups,
-        sources == null ? List.of() : sources,
-        sourceAudits);
-  }
+        sources == null ? List.of() : sources, sourceAudits, null); }
 
-  /** Whether its live changes flow, as they do beside a snapshot. */
+/** Whether its live changes flow, as they do beside a snapshot. */
   static boolean isWorking(SourceStatus source) {
     return WORKING_SOURCE_STATES.contains(source.state());
   }
