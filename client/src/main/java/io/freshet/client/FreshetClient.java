@@ -44,14 +44,14 @@ public final class FreshetClient implements AutoCloseable {
   }
 
   /**
- * A client for one collection, which shares this one's connections. Closing either closes both. A
- * client that the builder gives is that of {@code default}.
- */
-public FreshetClient collection(String name) {
-return new FreshetClient(gateways.in(name));
-}
+   * A client for one collection, which shares this one's connections. Closing either closes both. A
+   * client that the builder gives is that of {@code default}.
+   */
+  public FreshetClient collection(String name) {
+    return new FreshetClient(gateways.in(name));
+  }
 
-/** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
+  /** Sends one change and waits for its answer. For many, a {@link #newWriter writer} is faster. */
   public WriteResult write(Change change) {
     return write(CHANGES, List.of(change)).getFirst();
   }
@@ -163,7 +163,8 @@ return new FreshetClient(gateways.in(name));
   /**
    * Answers several searches at one cut, in order. Each reply has the whole request's time and id.
    *
-   * @param queries each as for {@link #search}. One may name another {@code collection}, and is then answered at that one's cut
+   * @param queries each as for {@link #search}. One may name another {@code collection}, and is
+   *     then answered at that one's cut
    */
   public List<SearchReply> searchAll(List<?> queries) {
     Request request = Request.of("POST", "/v1/searches").withJson(Map.of("searches", queries));
@@ -272,7 +273,10 @@ return new FreshetClient(gateways.in(name));
   private @Nullable String revisionOf(Request request) {
     Request read = Request.of("GET", "/v1/revision").with("of", request.target().split("\\?")[0]);
     try {
-      return (request.isOfCluster() ? collection("default") : this).call(read).required("revision").asString();
+      return (request.isOfCluster() ? collection("default") : this)
+          .call(read)
+          .required("revision")
+          .asString();
     } catch (FreshetException e) {
       if (e.code().equals("not_found") || e.code().equals("forbidden")) {
         return null;

@@ -58,7 +58,7 @@ final class Gateways implements AutoCloseable {
   private final Duration timeout;
   private final Duration patience;
   private final Rotation rotation;
-private final @Nullable String collection;
+  private final @Nullable String collection;
 
   Gateways(
       HttpClient http,
@@ -67,7 +67,8 @@ private final @Nullable String collection;
       Duration timeout,
       Duration patience,
       LongSupplier clock) {
-    this.collection = null; this.http = http;
+    this.collection = null;
+    this.http = http;
     this.urls = urls;
     this.apiKey = apiKey;
     this.timeout = timeout;
@@ -81,16 +82,24 @@ private final @Nullable String collection;
   }
 
   private Gateways(Gateways shared, @Nullable String collection) {
-http = shared.http; urls = shared.urls; apiKey = shared.apiKey; timeout = shared.timeout; patience = shared.patience; rotation = shared.rotation;
-this.collection = collection;
-}
+    http = shared.http;
+    urls = shared.urls;
+    apiKey = shared.apiKey;
+    timeout = shared.timeout;
+    patience = shared.patience;
+    rotation = shared.rotation;
+    this.collection = collection;
+  }
 
-/** The same connections, for another collection. Plain paths reach {@code default} in every release. */
-Gateways in(String name) {
-return new Gateways(this, name.equals("default") ? null : name);
-}
+  /**
+   * The same connections, for another collection. Plain paths reach {@code default} in every
+   * release.
+   */
+  Gateways in(String name) {
+    return new Gateways(this, name.equals("default") ? null : name);
+  }
 
-Patience newPatience() {
+  Patience newPatience() {
     return new Patience(patience);
   }
 

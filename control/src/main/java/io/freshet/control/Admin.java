@@ -56,11 +56,11 @@ public interface Admin {
   CompletableFuture<Void> setAutomaticSplits(boolean automatic);
 
   /** What making a collection from this text would do. It changes nothing. */
-CompletableFuture<Plan> planCollection(String name, String yaml);
+  CompletableFuture<Plan> planCollection(String name, String yaml);
 
-/**
+  /**
    * Makes a collection with its first configuration, which must have been checked. Completes once
- * every live node has it.
+   * every live node has it.
    */
   CompletableFuture<Void> create(String name, Configuration first);
 

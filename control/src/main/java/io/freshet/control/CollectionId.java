@@ -52,11 +52,11 @@ public record CollectionId(long number, String name) {
   }
 
   /** Whether {@link #idIn} gave this for a collection other than {@code default}. */
-public static boolean isOfAnother(String id) {
-return id.matches(".*-c[0-9]+");
-}
+  public static boolean isOfAnother(String id) {
+    return id.matches(".*-c[0-9]+");
+  }
 
-/** A sentence about this collection, for a list that also has sentences about the others. */
+  /** A sentence about this collection, for a list that also has sentences about the others. */
   public String about(String sentence) {
     return isDefault() ? sentence : "collection " + name + ": " + sentence;
   }

@@ -199,12 +199,16 @@ public final class Control {
   }
 
   /** The values that belong to the whole cluster, beside those of {@code default}. */
-public Metadata clusterMetadata() { return node.metadata; }
+  public Metadata clusterMetadata() {
+    return node.metadata;
+  }
 
-/** As {@link CollectionId#idIn}. It is empty for {@code default} until the node has joined. */
-public String idInCluster() { return local.latest().cluster(); }
+  /** As {@link CollectionId#idIn}. It is empty for {@code default} until the node has joined. */
+  public String idInCluster() {
+    return local.latest().cluster();
+  }
 
-public Metadata metadata() {
+  public Metadata metadata() {
     return metadata;
   }
 

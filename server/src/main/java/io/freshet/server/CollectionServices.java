@@ -1,7 +1,5 @@
 package io.freshet.server;
 
-import io.freshet.server.security.KeyRing;
-
 import io.freshet.assembly.Assemblers;
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.audit.Auditor;
@@ -22,6 +20,7 @@ import io.freshet.search.replica.SearchReplicas;
 import io.freshet.server.erasure.Erasure;
 import io.freshet.server.erasure.Purger;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.security.KeyRing;
 import io.freshet.sources.Sources;
 import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
@@ -120,7 +119,10 @@ public final class CollectionServices {
         consensus,
         control.view(),
         control.admin(),
-        rebuilds, control.metadata(), KeyRing.of(control.clusterMetadata(), id(), control.idInCluster()), staging,
+        rebuilds,
+        control.metadata(),
+        KeyRing.of(control.clusterMetadata(), id(), control.idInCluster()),
+        staging,
         shards.backups(),
         queries,
         sources,

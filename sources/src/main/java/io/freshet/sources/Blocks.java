@@ -33,13 +33,13 @@ final class Blocks {
 
   /** For blocks that read events, whose checks go by the cluster's level. */
   Blocks(Configuration configuration, BooleanSupplier isSince07) {
-this(configuration, isSince07, "");
-}
+    this(configuration, isSince07, "");
+  }
 
-/**
- * @param collectionId as {@link io.freshet.sources.support.Context#clusterId}
- */
-Blocks(Configuration configuration, BooleanSupplier isSince07, String collectionId) {
+  /**
+   * @param collectionId as {@link io.freshet.sources.support.Context#clusterId}
+   */
+  Blocks(Configuration configuration, BooleanSupplier isSince07, String collectionId) {
     Setting root = Setting.root(configuration.yaml());
     for (GroupSpec group : configuration.groups()) {
       boolean awaitsSwitch = configuration.group(group.name() + GroupSpec.NEXT) != null;

@@ -1,7 +1,5 @@
 package io.freshet.sources;
 
-import io.freshet.control.CollectionId;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -9,6 +7,7 @@ import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -185,18 +184,29 @@ public final class Sources implements AutoCloseable {
 
   /** Contacts each source's server from here, and says what would keep it from working. */
   public static List<Finding> check(Configuration configuration) {
-return check(configuration, "");
-}
+    return check(configuration, "");
+  }
 
-/** The same for a collection other than {@code default}, whose id is not known before it is made. */
-public static List<Finding> checkForAnotherCollection(Configuration configuration) {
-return check(configuration, new CollectionId(1, "").idIn("")).stream()
- .map(found -> found.fix().contains("CREATE PUBLICATION") && !configuration.sources().getOrDefault(found.source(), MissingNode.getInstance()).has("publication")
-   ? new Finding(found.source(), found.problem(), found.fix() + " Then name it in the source's `publication`.") : found)
- .toList();
-}
+  /**
+   * The same for a collection other than {@code default}, whose id is not known before it is made.
+   */
+  public static List<Finding> checkForAnotherCollection(Configuration configuration) {
+    return check(configuration, new CollectionId(1, "").idIn("")).stream()
+        .map(found ->
+            found.fix().contains("CREATE PUBLICATION")
+                    && !configuration
+                        .sources()
+                        .getOrDefault(found.source(), MissingNode.getInstance())
+                        .has("publication")
+                ? new Finding(
+                    found.source(),
+                    found.problem(),
+                    found.fix() + " Then name it in the source's `publication`.")
+                : found)
+        .toList();
+  }
 
-private static List<Finding> check(Configuration configuration, String collectionId) {
+  private static List<Finding> check(Configuration configuration, String collectionId) {
     List<Finding> findings = new ArrayList<>();
     Set<String> planned = new HashSet<>();
     Secrets secrets = new Secrets();

@@ -1,18 +1,14 @@
 package io.freshet.cli.backup;
 
-import java.util.ArrayList;
-import io.freshet.client.FreshetException;
-import java.util.LinkedHashMap;
-import io.freshet.model.config.Names;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.SequencedMap;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.Names;
 import io.freshet.server.backup.folder.BackupFolder;
 import io.freshet.server.backup.folder.Manifest;
 import io.freshet.server.backup.take.BackupOrder;
@@ -22,17 +18,25 @@ import io.freshet.storage.Location;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "backup",
     header = "Copies a serving cluster to a folder. Each later run adds a restore point.",
-    description = {"Example: freshet backup /backups/freshet", "It copies all collections, or those that --collection names.", ""})
+    description = {
+      "Example: freshet backup /backups/freshet",
+      "It copies all collections, or those that --collection names.",
+      ""
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class BackupCommand extends RemoteCommand {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -50,43 +54,60 @@ public final class BackupCommand extends RemoteCommand {
   private int keepDays = 14;
 
   /** Here the flag names those that are copied, and without it all are. */
-@Override protected String collection() { return FolderContents.DEFAULT; }
+  @Override
+  protected String collection() {
+    return FolderContents.DEFAULT;
+  }
 
-@Override
+  @Override
   protected int run(FreshetClient client) throws IOException {
     if (keepDays < 0) {
       throw new InvalidInputException("--keep-days cannot be negative");
     }
     Map<String, Boolean> existing = FolderContents.inCluster(client);
-List<String> names = chosenAmong(existing);
-FolderContents.note(folder, names, existing.keySet());
-SequencedMap<String, ObjectNode> results = new LinkedHashMap<>();
-List<String> lines = new ArrayList<>();
-for (String name : names) {
-Location into = FolderContents.folderOf(folder, name);
-try {
-BackupRun.Result taken = Calls.asCommand(() -> take(client.collection(name), name, into));
-results.put(name, Bodies.MAPPER.valueToTree(taken));
-lines.add("%s backup of %,d changes is in %s.".formatted(taken.incremental() ? "An incremental" : "A full", taken.lines(), into));
-} catch (CommandException | FreshetException | InvalidInputException failure) {
-if (names.size() == 1) { throw failure; }
-// One that is being restored must not keep the others from their backups.
-err().println("freshet: the collection " + name + " was not backed up: " + failure.getMessage());
-}
-}
-if (!results.isEmpty()) { print(FolderContents.summary(results), _ -> lines.forEach(this::say)); }
-return results.size() == names.size() ? 0 : 1;
-}
+    List<String> names = chosenAmong(existing);
+    FolderContents.note(folder, names, existing.keySet());
+    SequencedMap<String, ObjectNode> results = new LinkedHashMap<>();
+    List<String> lines = new ArrayList<>();
+    for (String name : names) {
+      Location into = FolderContents.folderOf(folder, name);
+      try {
+        BackupRun.Result taken = Calls.asCommand(() -> take(client.collection(name), name, into));
+        results.put(name, Bodies.MAPPER.valueToTree(taken));
+        lines.add(
+            "%s backup of %,d changes is in %s."
+                .formatted(taken.incremental() ? "An incremental" : "A full", taken.lines(), into));
+      } catch (CommandException | FreshetException | InvalidInputException failure) {
+        if (names.size() == 1) {
+          throw failure;
+        }
+        // One that is being restored must not keep the others from their backups.
+        err()
+            .println(
+                "freshet: the collection " + name + " was not backed up: " + failure.getMessage());
+      }
+    }
+    if (!results.isEmpty()) {
+      print(FolderContents.summary(results), _ -> lines.forEach(this::say));
+    }
+    return results.size() == names.size() ? 0 : 1;
+  }
 
-private List<String> chosenAmong(Map<String, Boolean> existing) {
-for (String name : namedCollections()) {
-if (!existing.containsKey(name)) { throw new InvalidInputException(Names.unknown("collection", name, existing.keySet())); }
-}
-return !namedCollections().isEmpty() ? namedCollections().stream().distinct().toList()
- : existing.keySet().stream().filter(name -> existing.size() == 1 || requireNonNull(existing.get(name))).toList();
-}
+  private List<String> chosenAmong(Map<String, Boolean> existing) {
+    for (String name : namedCollections()) {
+      if (!existing.containsKey(name)) {
+        throw new InvalidInputException(Names.unknown("collection", name, existing.keySet()));
+      }
+    }
+    return !namedCollections().isEmpty()
+        ? namedCollections().stream().distinct().toList()
+        : existing.keySet().stream()
+            .filter(name -> existing.size() == 1 || requireNonNull(existing.get(name)))
+            .toList();
+  }
 
-private BackupRun.Result take(FreshetClient client, String collection, Location folder) throws IOException, InterruptedException {
+  private BackupRun.Result take(FreshetClient client, String collection, Location folder)
+      throws IOException, InterruptedException {
     Path path = folder.path();
     BackupOrder order =
         new BackupOrder(
@@ -96,7 +117,8 @@ private BackupRun.Result take(FreshetClient client, String collection, Location 
     try (FreshetClient patient = connect(PATIENCE).collection(collection);
         Narrator narrator = new Narrator(err())) {
       JobFollower job = new JobFollower(patient, order.jobName(), narrator);
-      return path == null && hasJobs && nodesSee(folder, job) ? byTheNodes(job, order, folder)
+      return path == null && hasJobs && nodesSee(folder, job)
+          ? byTheNodes(job, order, folder)
           : new CarriedBackup(patient, order).run(folder, client, narrator);
     }
   }

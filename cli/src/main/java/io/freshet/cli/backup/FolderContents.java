@@ -1,23 +1,23 @@
 package io.freshet.cli.backup;
 
-import io.freshet.control.CollectionId;
+import com.google.common.collect.Sets;
 import io.freshet.client.FreshetClient;
-import java.io.IOException;
+import io.freshet.client.Request;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
-import tools.jackson.core.JacksonException;
 import io.freshet.model.json.Json;
-import tools.jackson.databind.JsonNode;
+import io.freshet.storage.Location;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.freshet.storage.Location;
 import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.SequencedMap;
 import java.util.Set;
-import com.google.common.collect.Sets;
-import java.util.TreeSet;
-import io.freshet.client.Request;
 import java.util.SortedSet;
+import java.util.TreeSet;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Which collections a backup's folder holds beside {@code default}. That one lies at the top, where
@@ -39,11 +39,14 @@ record FolderContents(SortedSet<String> collections, SortedSet<String> dropped) 
       read.collections.forEach(CollectionId::checkName);
       return read;
     } catch (JacksonException e) {
-      throw new InvalidInputException(file + " is damaged. Remove it, and name each collection with --collection");
+      throw new InvalidInputException(
+          file + " is damaged. Remove it, and name each collection with --collection");
     }
   }
 
-  /** Notes the collections that a run is about to copy, so that no point is ever without its entry. */
+  /**
+   * Notes the collections that a run is about to copy, so that no point is ever without its entry.
+   */
   static void note(Location folder, List<String> copied, Set<String> existing) throws IOException {
     FolderContents before = read(folder);
     SortedSet<String> all = new TreeSet<>(before.collections);
@@ -59,15 +62,26 @@ record FolderContents(SortedSet<String> collections, SortedSet<String> dropped) 
     return collection.equals(DEFAULT) ? folder : folder.resolve("collections").resolve(collection);
   }
 
-  /** By name, whether each collection of the cluster has a configuration. Release 0.6.0 has only one. */
+  /**
+   * By name, whether each collection of the cluster has a configuration. Release 0.6.0 has only
+   * one.
+   */
   static SequencedMap<String, Boolean> inCluster(FreshetClient client) {
     SequencedMap<String, Boolean> all = new LinkedHashMap<>(Map.of(DEFAULT, true));
-    client.find(Request.of("GET", "/v1/collections"))
-        .ifPresent(reply -> reply.path("collections").forEach(one -> all.put(one.path("name").asString(), one.path("configuration").asLong() > 0)));
+    client
+        .find(Request.of("GET", "/v1/collections"))
+        .ifPresent(reply ->
+            reply
+                .path("collections")
+                .forEach(one ->
+                    all.put(one.path("name").asString(), one.path("configuration").asLong() > 0)));
     return all;
   }
 
-  /** What a command prints for scripts: the first collection's result, and those of all if there are others. */
+  /**
+   * What a command prints for scripts: the first collection's result, and those of all if there are
+   * others.
+   */
   static JsonNode summary(SequencedMap<String, ObjectNode> results) {
     ObjectNode first = results.firstEntry().getValue().deepCopy();
     if (!results.keySet().equals(Set.of(DEFAULT))) {

@@ -1,22 +1,19 @@
 package io.freshet.cli.backup;
 
-import io.freshet.model.config.ChildGroups;
-import io.freshet.control.CollectionId;
-import java.util.LinkedHashMap;
-import com.google.common.collect.Maps;
-import java.util.SequencedMap;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.remote.RemoteCommand;
 import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
+import io.freshet.model.config.ChildGroups;
 import io.freshet.model.json.Json;
 import io.freshet.server.backup.folder.BackupFolder;
 import io.freshet.server.backup.folder.Manifest;
@@ -33,9 +30,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,7 @@ import tools.jackson.databind.node.ObjectNode;
     description = {
       "Example: freshet restore /backups/freshet",
       "It restores all collections of the backup, or those that --collection names.",
-"A collection answers no query meanwhile. If the command is interrupted, run it again to go on.",
+      "A collection answers no query meanwhile. If the command is interrupted, run it again to go on.",
       ""
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
@@ -71,10 +71,13 @@ public final class RestoreCommand extends RemoteCommand {
       description = "Restores the newest point at or before a time such as 2026-03-01T09:30:00Z.")
   private @Nullable OffsetDateTime at;
 
-  @Option(names = "--from", paramLabel = "NAME", description = "Restores this collection of the backup as the one that --collection names.")
-private @Nullable String from;
+  @Option(
+      names = "--from",
+      paramLabel = "NAME",
+      description = "Restores this collection of the backup as the one that --collection names.")
+  private @Nullable String from;
 
-@Option(names = "--list", description = "Only lists the folder's restore points.")
+  @Option(names = "--list", description = "Only lists the folder's restore points.")
   private boolean list;
 
   @Option(
@@ -98,67 +101,113 @@ private @Nullable String from;
   }
 
   /** What is left to do and to tell once all collections are restored. */
-private record Done(ObjectNode summary, List<String> lines, List<BackupState.Entry> firstAdmin) {}
+  private record Done(ObjectNode summary, List<String> lines, List<BackupState.Entry> firstAdmin) {}
 
-/** Here the flag names those that are restored, and without it all are. */
-@Override protected String collection() { return FolderContents.DEFAULT; }
+  /** Here the flag names those that are restored, and without it all are. */
+  @Override
+  protected String collection() {
+    return FolderContents.DEFAULT;
+  }
 
-@Override
-protected int run(FreshetClient client) throws IOException {
-Map<String, Location> chosen = chosen();
-if (list) { return listPoints(chosen); }
-SequencedMap<String, Done> done = new LinkedHashMap<>();
-for (Map.Entry<String, Location> one : chosen.entrySet()) {
-if (!chosen.keySet().equals(Set.of(FolderContents.DEFAULT))) { err().println("Restoring the collection " + one.getKey() + " from " + one.getValue() + "."); }
-done.put(one.getKey(), restore(client.collection(one.getKey()), one.getKey(), one.getValue()));
-}
-revokeFirstAdmin(client, done.values().stream().flatMap(one -> one.firstAdmin().stream()).distinct().toList());
-return print(FolderContents.summary(new LinkedHashMap<>(Maps.transformValues(done, Done::summary))),
- _ -> done.forEach((name, one) -> one.lines().forEach(line -> say(done.size() == 1 ? line : name + ": " + line))));
-}
+  @Override
+  protected int run(FreshetClient client) throws IOException {
+    Map<String, Location> chosen = chosen();
+    if (list) {
+      return listPoints(chosen);
+    }
+    SequencedMap<String, Done> done = new LinkedHashMap<>();
+    for (Map.Entry<String, Location> one : chosen.entrySet()) {
+      if (!chosen.keySet().equals(Set.of(FolderContents.DEFAULT))) {
+        err().println("Restoring the collection " + one.getKey() + " from " + one.getValue() + ".");
+      }
+      done.put(
+          one.getKey(), restore(client.collection(one.getKey()), one.getKey(), one.getValue()));
+    }
+    revokeFirstAdmin(
+        client,
+        done.values().stream().flatMap(one -> one.firstAdmin().stream()).distinct().toList());
+    return print(
+        FolderContents.summary(new LinkedHashMap<>(Maps.transformValues(done, Done::summary))),
+        _ ->
+            done.forEach((name, one) ->
+                one.lines().forEach(line -> say(done.size() == 1 ? line : name + ": " + line))));
+  }
 
-/** By the name that each gets in the cluster, the folders to restore. All are checked before any is begun. */
-private Map<String, Location> chosen() throws IOException {
-FolderContents contents = FolderContents.read(folder);
-List<String> held = new ArrayList<>(contents.collections());
-if (holdsPoints(FolderContents.DEFAULT) || held.isEmpty()) { held.addFirst(FolderContents.DEFAULT); }
-List<String> named = namedCollections();
-if (from != null && named.size() != 1) { throw new InvalidInputException("--from needs one --collection to restore into"); }
-Map<String, Location> chosen = new LinkedHashMap<>();
-for (String name : named.isEmpty() ? held : named) {
-// The only collection of a backup may be restored under any name.
-String source = from != null ? CollectionId.checkName(from) : named.size() == 1 && held.size() == 1 && !holdsPoints(name) ? held.getFirst() : name;
-Location its = FolderContents.folderOf(folder, source);
-BackupFolder backups = new BackupFolder(its);
-if (named.isEmpty() && !list && contents.dropped().contains(name)) {
-err().println("The collection %1$s is left out, since it had been dropped by the last backup. To get it, add --collection %1$s.".formatted(name));
-} else if (backups.newest().isEmpty()) {
-throw new InvalidInputException(its + " holds no backup" + (held.size() > 1 ? "; choose among " + String.join(", ", held) + " with --collection" : ""));
-} else if (named.isEmpty() && held.size() > 1 && at != null && backups.points().stream().allMatch(point -> point.takenAt().isAfter(requireNonNull(at).toInstant()))) {
-err().println("The collection %s is left out, since its first point is from after %s.".formatted(name, at));
-} else {
-backups.warnOfDamage(err()::println);
-chosen.put(name, its);
-}
-}
-if (chosen.isEmpty()) { throw new InvalidInputException("no collection of " + folder + " is left to restore; see --list"); }
-return chosen;
-}
+  /**
+   * By the name that each gets in the cluster, the folders to restore. All are checked before any
+   * is begun.
+   */
+  private Map<String, Location> chosen() throws IOException {
+    FolderContents contents = FolderContents.read(folder);
+    List<String> held = new ArrayList<>(contents.collections());
+    if (holdsPoints(FolderContents.DEFAULT) || held.isEmpty()) {
+      held.addFirst(FolderContents.DEFAULT);
+    }
+    List<String> named = namedCollections();
+    if (from != null && named.size() != 1) {
+      throw new InvalidInputException("--from needs one --collection to restore into");
+    }
+    Map<String, Location> chosen = new LinkedHashMap<>();
+    for (String name : named.isEmpty() ? held : named) {
+      // The only collection of a backup may be restored under any name.
+      String source =
+          from != null
+              ? CollectionId.checkName(from)
+              : named.size() == 1 && held.size() == 1 && !holdsPoints(name)
+                  ? held.getFirst()
+                  : name;
+      Location its = FolderContents.folderOf(folder, source);
+      BackupFolder backups = new BackupFolder(its);
+      if (named.isEmpty() && !list && contents.dropped().contains(name)) {
+        err()
+            .println(
+                "The collection %1$s is left out, since it had been dropped by the last backup. To get it, add --collection %1$s."
+                    .formatted(name));
+      } else if (backups.newest().isEmpty()) {
+        throw new InvalidInputException(
+            its
+                + " holds no backup"
+                + (held.size() > 1
+                    ? "; choose among " + String.join(", ", held) + " with --collection"
+                    : ""));
+      } else if (named.isEmpty()
+          && held.size() > 1
+          && at != null
+          && backups.points().stream()
+              .allMatch(point -> point.takenAt().isAfter(requireNonNull(at).toInstant()))) {
+        err()
+            .println(
+                "The collection %s is left out, since its first point is from after %s."
+                    .formatted(name, at));
+      } else {
+        backups.warnOfDamage(err()::println);
+        chosen.put(name, its);
+      }
+    }
+    if (chosen.isEmpty()) {
+      throw new InvalidInputException(
+          "no collection of " + folder + " is left to restore; see --list");
+    }
+    return chosen;
+  }
 
-private boolean holdsPoints(String collection) throws IOException {
-return new BackupFolder(FolderContents.folderOf(folder, collection)).newest().isPresent();
-}
+  private boolean holdsPoints(String collection) throws IOException {
+    return new BackupFolder(FolderContents.folderOf(folder, collection)).newest().isPresent();
+  }
 
-private Done restore(FreshetClient client, String collection, Location folder) throws IOException {
-BackupFolder backups = new BackupFolder(folder);
-if (!FolderContents.inCluster(client).containsKey(collection)) {
-String yaml = (at == null ? backups.toRestore() : backups.toRestore(at.toInstant())).yaml();
-client.command(Request.of("PUT", "/v1/config").withBody(ChildGroups.withoutSources(yaml).getBytes(UTF_8)));
-client.awaitSearchable(client.fence());
-} else if (client.call(Request.of("GET", "/v1/status")).get("partial").asBoolean()) {
-throw new CommandException("the cluster is not whole yet; see `freshet status`");
-}
-RestoreState state = stateOf(client);
+  private Done restore(FreshetClient client, String collection, Location folder)
+      throws IOException {
+    BackupFolder backups = new BackupFolder(folder);
+    if (!FolderContents.inCluster(client).containsKey(collection)) {
+      String yaml = (at == null ? backups.toRestore() : backups.toRestore(at.toInstant())).yaml();
+      client.command(
+          Request.of("PUT", "/v1/config")
+              .withBody(ChildGroups.withoutSources(yaml).getBytes(UTF_8)));
+      client.awaitSearchable(client.fence());
+    } else if (client.call(Request.of("GET", "/v1/status")).get("partial").asBoolean()) {
+      throw new CommandException("the cluster is not whole yet; see `freshet status`");
+    }
+    RestoreState state = stateOf(client);
     // The old cluster may have added a point since an earlier run began.
     Manifest backup =
         at == null
@@ -167,7 +216,8 @@ RestoreState state = stateOf(client);
                 .findAny()
                 .orElseGet(backups::toRestore)
             : backups.toRestore(at.toInstant());
-    try (FreshetClient patient = connect(PATIENCE).collection(collection)) { return Calls.asCommand(() -> restore(patient, folder, backups, backup, state));
+    try (FreshetClient patient = connect(PATIENCE).collection(collection)) {
+      return Calls.asCommand(() -> restore(patient, folder, backups, backup, state));
     }
   }
 
@@ -191,7 +241,12 @@ RestoreState state = stateOf(client);
     }
   }
 
-  private Done restore(FreshetClient client, Location folder, BackupFolder backups, Manifest backup, RestoreState state)
+  private Done restore(
+      FreshetClient client,
+      Location folder,
+      BackupFolder backups,
+      Manifest backup,
+      RestoreState state)
       throws IOException, InterruptedException {
     boolean isLoaded = backup.point().equals(state.point()) && state.loaded();
     boolean hadEnded = isLoaded && !state.closed();
@@ -239,8 +294,8 @@ RestoreState state = stateOf(client);
     return report(backup, hadEnded, saved.firstAdmin());
   }
 
-  private RestoreOrder order(Location folder, BackupFolder backups, Manifest backup, boolean byNodes)
-      throws IOException {
+  private RestoreOrder order(
+      Location folder, BackupFolder backups, Manifest backup, boolean byNodes) throws IOException {
     return new RestoreOrder(
         backup.point(),
         backup.epoch(),
@@ -257,7 +312,12 @@ RestoreState state = stateOf(client);
   }
 
   private void runJob(
-      JobFollower job, RestoreOrder order, Location folder, Location parts, Manifest backup, Runnable sendKeys)
+      JobFollower job,
+      RestoreOrder order,
+      Location folder,
+      Location parts,
+      Manifest backup,
+      Runnable sendKeys)
       throws IOException, InterruptedException {
     FreshetClient client = job.client();
     String id =
@@ -303,30 +363,46 @@ RestoreState state = stateOf(client);
             .put("taken_at", backup.takenAt().toString())
             .putPOJO("groups_to_send_again", unsourced);
     List<String> lines = new ArrayList<>();
-if (hadEnded) {
-lines.add("This restore had ended already, so no row was loaded and later writes stand. To undo those, restore into a new cluster or collection.");
-return new Done(summary, lines, firstAdmin);
-}
-lines.add("Restored %,d changes: everything acknowledged before %s.".formatted(backup.lines(), backup.takenAt()));
-if (!unsourced.isEmpty()) { lines.add("Only their writers can bring these groups up to date: " + String.join(", ", unsourced) + "."); }
-if (opening.never) { lines.add("To open the cluster, run this again without --keep-closed."); }
-return new Done(summary, lines, firstAdmin);
-}
+    if (hadEnded) {
+      lines.add(
+          "This restore had ended already, so no row was loaded and later writes stand. To undo those, restore into a new cluster or collection.");
+      return new Done(summary, lines, firstAdmin);
+    }
+    lines.add(
+        "Restored %,d changes: everything acknowledged before %s."
+            .formatted(backup.lines(), backup.takenAt()));
+    if (!unsourced.isEmpty()) {
+      lines.add(
+          "Only their writers can bring these groups up to date: "
+              + String.join(", ", unsourced)
+              + ".");
+    }
+    if (opening.never) {
+      lines.add("To open the cluster, run this again without --keep-closed.");
+    }
+    return new Done(summary, lines, firstAdmin);
+  }
 
-private int listPoints(Map<String, Location> chosen) throws IOException {
-ObjectNode reply = Json.MAPPER.createObjectNode();
-ArrayNode rows = reply.putArray("points");
-for (Map.Entry<String, Location> one : chosen.entrySet()) {
-BackupFolder backups = new BackupFolder(one.getValue());
-for (Manifest point : backups.points()) {
-rows.addObject().put("taken_at", point.takenAt().toString()).put("items", point.items()).put("groups", backups.groupsFile(point).toString()).put("collection", one.getKey());
-}
-}
-TextTable table = new TextTable().properties("taken_at", "items", "groups");
-return print(reply, _ -> (chosen.size() > 1 ? table.properties("collection") : table).print(rows, out()));
-}
+  private int listPoints(Map<String, Location> chosen) throws IOException {
+    ObjectNode reply = Json.MAPPER.createObjectNode();
+    ArrayNode rows = reply.putArray("points");
+    for (Map.Entry<String, Location> one : chosen.entrySet()) {
+      BackupFolder backups = new BackupFolder(one.getValue());
+      for (Manifest point : backups.points()) {
+        rows.addObject()
+            .put("taken_at", point.takenAt().toString())
+            .put("items", point.items())
+            .put("groups", backups.groupsFile(point).toString())
+            .put("collection", one.getKey());
+      }
+    }
+    TextTable table = new TextTable().properties("taken_at", "items", "groups");
+    return print(
+        reply,
+        _ -> (chosen.size() > 1 ? table.properties("collection") : table).print(rows, out()));
+  }
 
-/** Gives the keys that were left out, since others have their names. It is safe to repeat. */
+  /** Gives the keys that were left out, since others have their names. It is safe to repeat. */
   private List<String> sendKeys(FreshetClient client, List<BackupState.Entry> saved) {
     List<String> taken = new ArrayList<>();
     for (List<BackupState.Entry> some : Lists.partition(keys ? saved : List.of(), KEYS_AT_ONCE)) {

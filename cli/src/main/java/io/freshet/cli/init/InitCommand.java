@@ -1,12 +1,11 @@
 package io.freshet.cli.init;
 
-import io.freshet.control.CollectionId;
-import com.google.common.base.Strings;
-
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.files.FileOptions;
 import io.freshet.cli.files.Sample;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Names;
@@ -65,10 +64,14 @@ public final class InitCommand implements Subcommand {
       description = "The owner group's name (default: ${DEFAULT-VALUE}).")
   private String group = "catalog";
 
-  @Option(names = "--collection", paramLabel = "NAME", defaultValue = "${env:FRESHET_COLLECTION}", description = "The collection that the draft is for (default: FRESHET_COLLECTION).")
-private @Nullable String collection;
+  @Option(
+      names = "--collection",
+      paramLabel = "NAME",
+      defaultValue = "${env:FRESHET_COLLECTION}",
+      description = "The collection that the draft is for (default: FRESHET_COLLECTION).")
+  private @Nullable String collection;
 
-@Mixin private FileOptions options = new FileOptions();
+  @Mixin private FileOptions options = new FileOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -84,7 +87,12 @@ private @Nullable String collection;
       throw new InvalidInputException("give a FILE, or both --postgres and --table");
     }
     String yaml =
-        "# A draft. Check each type: text is searched by its words, a keyword is matched whole.\n" + (Strings.isNullOrEmpty(collection) ? "" : "# Apply it with: freshet config apply FILE --collection " + CollectionId.checkName(collection) + "\n")
+        "# A draft. Check each type: text is searched by its words, a keyword is matched whole.\n"
+            + (Strings.isNullOrEmpty(collection)
+                ? ""
+                : "# Apply it with: freshet config apply FILE --collection "
+                    + CollectionId.checkName(collection)
+                    + "\n")
             + YAMLMapper.builder()
                 .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER, YAMLWriteFeature.SPLIT_LINES)
                 .enable(

@@ -2,13 +2,19 @@ package io.freshet.cli.remote;
 
 import io.freshet.cli.CommandException;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.freshet.client.Request;
 
-@Command(name = "collections", header = "Lists the collections, or drops one.",
-    description = {"Example: freshet collections", "`freshet config apply FILE --collection NAME` makes one.", ""},
+@Command(
+    name = "collections",
+    header = "Lists the collections, or drops one.",
+    description = {
+      "Example: freshet collections",
+      "`freshet config apply FILE --collection NAME` makes one.",
+      ""
+    },
     subcommands = {CollectionsCommand.ListAll.class, CollectionsCommand.Drop.class})
 public final class CollectionsCommand extends RemoteCommand {
   @Override
@@ -17,11 +23,18 @@ public final class CollectionsCommand extends RemoteCommand {
   }
 
   private static int list(RemoteCommand command, FreshetClient client) {
-    return command.print(client.call(Request.of("GET", "/v1/collections")),
-        reply -> new TextTable().properties("name", "items", "shards", "configuration").print(reply.path("collections"), command.out()));
+    return command.print(
+        client.call(Request.of("GET", "/v1/collections")),
+        reply ->
+            new TextTable()
+                .properties("name", "items", "shards", "configuration")
+                .print(reply.path("collections"), command.out()));
   }
 
-  @Command(name = "list", header = "Lists the collections.", description = "Example: freshet collections list")
+  @Command(
+      name = "list",
+      header = "Lists the collections.",
+      description = "Example: freshet collections list")
   static final class ListAll extends RemoteCommand {
     @Override
     protected int run(FreshetClient client) {
@@ -29,7 +42,10 @@ public final class CollectionsCommand extends RemoteCommand {
     }
   }
 
-  @Command(name = "drop", header = "Removes a collection and all its items for good.", description = "Example: freshet collections drop channels --yes")
+  @Command(
+      name = "drop",
+      header = "Removes a collection and all its items for good.",
+      description = "Example: freshet collections drop channels --yes")
   static final class Drop extends RemoteCommand {
     @Parameters(paramLabel = "NAME")
     private String name = "";
@@ -40,12 +56,18 @@ public final class CollectionsCommand extends RemoteCommand {
     @Override
     protected int run(FreshetClient client) {
       if (!yes) {
-        err().println("This removes the collection " + TextTable.printable(name) + " and all its items for good.");
+        err()
+            .println(
+                "This removes the collection "
+                    + TextTable.printable(name)
+                    + " and all its items for good.");
         if (!isAnsweredYes()) {
           throw new CommandException("nothing was dropped. If it is meant, confirm it with --yes");
         }
       }
-      return print(client.command(Request.of("DELETE", "/v1/collections/%s", name).with("yes", true)), _ -> say("Dropped " + name + "."));
+      return print(
+          client.command(Request.of("DELETE", "/v1/collections/%s", name).with("yes", true)),
+          _ -> say("Dropped " + name + "."));
     }
   }
 }

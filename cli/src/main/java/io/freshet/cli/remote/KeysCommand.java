@@ -1,11 +1,10 @@
 package io.freshet.cli.remote;
 
-import io.freshet.control.CollectionId;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.json.Json;
 import java.util.ArrayList;
@@ -65,8 +64,11 @@ public final class KeysCommand extends CommandGroup {
         description = "It reads only these groups and fields, such as catalog.title.")
     private @Nullable List<String> fields;
 
-/** Here the flag names those that the key reaches. */
-@Override protected String collection() { return CollectionId.DEFAULT.name(); }
+    /** Here the flag names those that the key reaches. */
+    @Override
+    protected String collection() {
+      return CollectionId.DEFAULT.name();
+    }
 
     @Override
     protected int run(FreshetClient client) {
@@ -81,9 +83,11 @@ public final class KeysCommand extends CommandGroup {
       if (fields != null) {
         key.put("fields", fields);
       }
-// A preset collection must not keep a script from making an admin's key.
-List<String> reached = roles.contains("admin") ? flaggedCollections() : namedCollections();
-if (!reached.isEmpty()) { key.put("collections", reached); }
+      // A preset collection must not keep a script from making an admin's key.
+      List<String> reached = roles.contains("admin") ? flaggedCollections() : namedCollections();
+      if (!reached.isEmpty()) {
+        key.put("collections", reached);
+      }
       Request request = Request.of("POST", "/v1/keys").withJson(key);
       return print(client.command(request), reply -> say(reply.path("key").asString()));
     }
@@ -102,9 +106,11 @@ if (!reached.isEmpty()) { key.put("collections", reached); }
             TextTable table =
                 new TextTable().properties("name", "roles", "groups", "filter", "fields");
             for (String rare : List.of("collections", "suspended")) {
-if (reply.path("keys").valueStream().anyMatch(key -> key.has(rare))) { table = table.properties(rare); }
-}
-table.print(reply.path("keys"), out());
+              if (reply.path("keys").valueStream().anyMatch(key -> key.has(rare))) {
+                table = table.properties(rare);
+              }
+            }
+            table.print(reply.path("keys"), out());
           });
     }
   }

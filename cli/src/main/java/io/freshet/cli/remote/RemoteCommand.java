@@ -1,15 +1,14 @@
 package io.freshet.cli.remote;
 
-import io.freshet.control.CollectionId;
-import com.google.common.collect.Iterables;
 import com.google.common.base.Strings;
-
+import com.google.common.collect.Iterables;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.ClusterCommand;
 import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
 import java.io.Console;
 import java.io.IOException;
@@ -57,10 +56,15 @@ public abstract class RemoteCommand implements Subcommand {
       description = "The cluster's ca.pem (default: FRESHET_CA).")
   private @Nullable Path authority;
 
-  @Option(names = "--collection", order = 99, split = ",", paramLabel = "NAME", description = "The collection (default: FRESHET_COLLECTION, else default).")
-private @Nullable List<String> collections;
+  @Option(
+      names = "--collection",
+      order = 99,
+      split = ",",
+      paramLabel = "NAME",
+      description = "The collection (default: FRESHET_COLLECTION, else default).")
+  private @Nullable List<String> collections;
 
-@Option(names = "--json", order = 103, description = "Prints JSON, for scripts.")
+  @Option(names = "--json", order = 103, description = "Prints JSON, for scripts.")
   private boolean json;
 
   @Override
@@ -69,7 +73,8 @@ private @Nullable List<String> collections;
       return run(client);
     } catch (FreshetException e) {
       throw switch (e.code()) {
-        case "invalid", "unknown_collection" -> new InvalidInputException(String.valueOf(e.getMessage()));
+        case "invalid", "unknown_collection" ->
+            new InvalidInputException(String.valueOf(e.getMessage()));
         case "untrusted" ->
             new CommandException(e.getMessage() + "; name the cluster's ca.pem with --ca");
         case "unauthenticated" -> new CommandException(e.getMessage() + "; see --key-file");
@@ -102,28 +107,34 @@ private @Nullable List<String> collections;
     }
   }
 
-  /** Those that the flag or the environment names, for a command that takes several; empty if neither does. */
-protected final List<String> namedCollections() {
-String preset = System.getenv("FRESHET_COLLECTION");
-List<String> named = collections != null ? collections : Strings.isNullOrEmpty(preset) ? List.of() : List.of(preset);
-named.forEach(CollectionId::checkName);
-return named;
-}
+  /**
+   * Those that the flag or the environment names, for a command that takes several; empty if
+   * neither does.
+   */
+  protected final List<String> namedCollections() {
+    String preset = System.getenv("FRESHET_COLLECTION");
+    List<String> named =
+        collections != null
+            ? collections
+            : Strings.isNullOrEmpty(preset) ? List.of() : List.of(preset);
+    named.forEach(CollectionId::checkName);
+    return named;
+  }
 
-/** Those that the flag names, whatever the environment says. */
-protected final List<String> flaggedCollections() {
-return collections == null ? List.of() : namedCollections();
-}
+  /** Those that the flag names, whatever the environment says. */
+  protected final List<String> flaggedCollections() {
+    return collections == null ? List.of() : namedCollections();
+  }
 
-/** The one that this command's client reaches. */
-protected String collection() {
-if (namedCollections().size() > 1) {
-throw new InvalidInputException("this command takes one --collection");
-}
-return Iterables.getOnlyElement(namedCollections(), CollectionId.DEFAULT.name());
-}
+  /** The one that this command's client reaches. */
+  protected String collection() {
+    if (namedCollections().size() > 1) {
+      throw new InvalidInputException("this command takes one --collection");
+    }
+    return Iterables.getOnlyElement(namedCollections(), CollectionId.DEFAULT.name());
+  }
 
-/** Prints a result as JSON, or else for people. Gives the exit code of success. */
+  /** Prints a result as JSON, or else for people. Gives the exit code of success. */
   protected final int print(JsonNode result, Consumer<JsonNode> forPeople) {
     if (json) {
       out().println(result);

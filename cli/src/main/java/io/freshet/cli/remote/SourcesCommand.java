@@ -1,12 +1,10 @@
 package io.freshet.cli.remote;
 
-import io.freshet.control.CollectionId;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Strings;
-
 import io.freshet.cli.Subcommand;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.Request;
+import io.freshet.control.CollectionId;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.Json;
 import io.freshet.sources.Finding;
@@ -17,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -60,17 +59,25 @@ public final class SourcesCommand extends CommandGroup {
     @Parameters(paramLabel = "FILE", description = "The configuration. No cluster is needed.")
     private Path file;
 
-    @Option(names = "--collection", paramLabel = "NAME", defaultValue = "${env:FRESHET_COLLECTION}", description = "The collection that the file is for (default: FRESHET_COLLECTION, else default).")
-private @Nullable String collection;
+    @Option(
+        names = "--collection",
+        paramLabel = "NAME",
+        defaultValue = "${env:FRESHET_COLLECTION}",
+        description =
+            "The collection that the file is for (default: FRESHET_COLLECTION, else default).")
+    private @Nullable String collection;
 
-@Option(names = "--json", description = "Prints JSON, for scripts.")
+    @Option(names = "--json", description = "Prints JSON, for scripts.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
       Configuration configuration = Configuration.parse(Files.readString(file));
       Sources.validate(configuration);
-      List<Finding> findings = Strings.isNullOrEmpty(collection) || collection.equals(CollectionId.DEFAULT.name()) ? Sources.check(configuration) : Sources.checkForAnotherCollection(configuration);
+      List<Finding> findings =
+          Strings.isNullOrEmpty(collection) || collection.equals(CollectionId.DEFAULT.name())
+              ? Sources.check(configuration)
+              : Sources.checkForAnotherCollection(configuration);
       List<Finding> unchecked = Sources.unchecked(configuration, false);
       List<Finding> waived = Sources.unchecked(configuration, true);
       boolean isSound = findings.isEmpty() && unchecked.isEmpty();

@@ -76,10 +76,14 @@ public final class StatusCommand extends RemoteCommand {
             .column("behind", group -> figure(status, group.path("behind_ms"), "%d ms"))
             .column("owed", group -> figure(status, group.path("owed"), "%,d"))
             .column("oldest owed", group -> figure(status, group.path("owed_ms"), "%d ms")));
-    section(status.path("collections"), new TextTable().column("other collection", other -> other.path("name").asString())
-.column("state", other -> other.path("healthy").asBoolean() ? "healthy" : "not healthy")
-.column("items", other -> figure(other, other.path("items"), "%,d")).properties("shards", "configuration"));
-section(status.path("sources"), SourcesCommand.table());
+    section(
+        status.path("collections"),
+        new TextTable()
+            .column("other collection", other -> other.path("name").asString())
+            .column("state", other -> other.path("healthy").asBoolean() ? "healthy" : "not healthy")
+            .column("items", other -> figure(other, other.path("items"), "%,d"))
+            .properties("shards", "configuration"));
+    section(status.path("sources"), SourcesCommand.table());
     section(
         status.path("source_audits"),
         new TextTable()

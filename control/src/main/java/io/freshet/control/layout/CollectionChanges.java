@@ -1,7 +1,6 @@
 package io.freshet.control.layout;
 
 import com.google.protobuf.ByteString;
-import io.freshet.control.ClusterSettings;
 import io.freshet.control.CollectionId;
 import io.freshet.control.wire.CollectionDelta;
 import io.freshet.control.wire.Delta;
@@ -36,7 +35,7 @@ public final class CollectionChanges {
       }
     }
     requireRoom(layout, name);
-    
+
     Delta.Builder own =
         Delta.newBuilder()
             .setPolicy(
@@ -52,20 +51,23 @@ public final class CollectionChanges {
   }
 
   /** Refuses unless the cluster could take a new collection of this name. */
-public static void requireRoom(Layout layout, String name) {
-CollectionId.checkName(name);
-if (layout.shards().isEmpty()) {
-throw new UnavailableException("the cluster is still being founded");
-}
-if (layout.level() < Release.LEVEL_07) {
-throw new InvalidInputException("release 0.6.0 knows no collections, so run `freshet upgrade finish` first");
-}
-if (layout.collectionIds().size() >= CollectionId.MOST) {
-throw new InvalidInputException("a cluster may have %d collections, counting default; drop one first".formatted(CollectionId.MOST));
-}
-}
+  public static void requireRoom(Layout layout, String name) {
+    CollectionId.checkName(name);
+    if (layout.shards().isEmpty()) {
+      throw new UnavailableException("the cluster is still being founded");
+    }
+    if (layout.level() < Release.LEVEL_07) {
+      throw new InvalidInputException(
+          "release 0.6.0 knows no collections, so run `freshet upgrade finish` first");
+    }
+    if (layout.collectionIds().size() >= CollectionId.MOST) {
+      throw new InvalidInputException(
+          "a cluster may have %d collections, counting default; drop one first"
+              .formatted(CollectionId.MOST));
+    }
+  }
 
-/** It changes nothing if the collection is gone. */
+  /** It changes nothing if the collection is gone. */
   public static Delta.Builder drop(Layout layout, CollectionId id) {
     if (id.isDefault()) {
       throw new InvalidInputException("the collection default cannot be dropped");

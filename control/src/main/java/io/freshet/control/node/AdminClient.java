@@ -162,21 +162,22 @@ public final class AdminClient implements Admin {
   }
 
   @Override
-public CompletableFuture<Plan> planCollection(String name, String yaml) {
-return plan(_ -> {
-CollectionChanges.requireRoom(local.latest(), name);
-return Plan.first(Configuration.parse(yaml));
-});
-}
+  public CompletableFuture<Plan> planCollection(String name, String yaml) {
+    return plan(_ -> {
+      CollectionChanges.requireRoom(local.latest(), name);
+      return Plan.first(Configuration.parse(yaml));
+    });
+  }
 
-@Override
+  @Override
   public CompletableFuture<Void> create(String name, Configuration first) {
     return Futures.onLoop(
         env.loop(),
         () -> {
           // No token, fence or cursor of any other collection is of this epoch.
           long epoch = env.loop().random().nextLong(1L << 28, 1L << 32);
-          return editEverywhere(layout -> CollectionChanges.create(layout, name, first.beginningIn(epoch)));
+          return editEverywhere(
+              layout -> CollectionChanges.create(layout, name, first.beginningIn(epoch)));
         });
   }
 

@@ -104,7 +104,7 @@ public record SearchResult(
     return with(next, all);
   }
 
-  public SearchResult withNext(String cursor) {
+  public SearchResult withNext(@Nullable String cursor) {
     return with(cursor, laggingShards);
   }
 
@@ -125,7 +125,11 @@ public record SearchResult(
 
   /** Writes one element of the reply's array of hits. */
   public void writeHit(JsonGenerator out, Hit hit) {
-    out.writeStartObject();
+    writeHitProperties(out.writeStartObject(), hit);
+    out.writeEndObject();
+  }
+
+  public void writeHitProperties(JsonGenerator out, Hit hit) {
     RecordWriter.writeRecordProperties(out, configuration, hit.record());
     writeHidden(out, hit.record());
     out.writeNumberProperty("score", hit.score());
@@ -133,7 +137,6 @@ public record SearchResult(
     if (hit.explanation() != null) {
       new ExplanationJson(out, configuration).write(hit.explanation());
     }
-    out.writeEndObject();
   }
 
   /** Writes the reply's other properties. */

@@ -1,13 +1,12 @@
 package io.freshet.server.routes;
 
-import io.freshet.server.routes.admin.CollectionRoutes;
-
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.recovery.RecoveryRoutes;
 import io.freshet.server.routes.admin.AuditRoutes;
 import io.freshet.server.routes.admin.BackupRoutes;
 import io.freshet.server.routes.admin.ClusterRoutes;
+import io.freshet.server.routes.admin.CollectionRoutes;
 import io.freshet.server.routes.admin.ConfigRoutes;
 import io.freshet.server.routes.admin.ErasureRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
@@ -20,6 +19,7 @@ import io.freshet.server.routes.read.FeedRoutes;
 import io.freshet.server.routes.read.QueryRoutes;
 import io.freshet.server.routes.read.ReadTurns;
 import io.freshet.server.routes.read.SearchRoutes;
+import io.freshet.server.routes.read.SeveralSearches;
 import io.freshet.server.routes.read.StagingRoutes;
 import io.freshet.server.routes.status.NodeRoutes;
 import io.freshet.server.routes.status.StatusRoutes;
@@ -53,7 +53,8 @@ public final class Api {
     Backend first = backends.first();
     Commands commands = new Commands(first);
     CollectionRouter status =
-        new CollectionRouter(backends, backend -> new StatusRoutes(backend, backends, warmUp).routes(), List.of());
+        new CollectionRouter(
+            backends, backend -> new StatusRoutes(backend, backends, warmUp).routes(), List.of());
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(backends, warmUp, meters).routes());
     routes.addAll(new RecoveryRoutes(first, keys).routes());
@@ -61,8 +62,11 @@ public final class Api {
     routes.addAll(status.plain());
     if (roles.contains(Role.GATEWAY)) {
       List<Route> creating = new ArrayList<>(List.of(commands.revisions()));
-new CollectionRoutes(backends).creating().forEach(route -> creating.add(commands.guarded(route)));
-CollectionRouter router = new CollectionRouter(backends, backend -> ofCollection(backend, keys), creating);
+      new CollectionRoutes(backends)
+          .creating()
+          .forEach(route -> creating.add(commands.guarded(route)));
+      CollectionRouter router =
+          new CollectionRouter(backends, backend -> ofCollection(backend, keys), creating);
       List<Route> gateway = new ArrayList<>(router.plain());
       ofCluster(backends, keys).forEach(route -> gateway.add(commands.guarded(route)));
       gateway.addAll(router.named());
@@ -108,7 +112,8 @@ CollectionRouter router = new CollectionRouter(backends, backend -> ofCollection
     routes.addAll(new ClusterRoutes(first.admin()).routes());
     routes.addAll(new UpgradeRoutes(first.admin(), first.sources()).routes());
     routes.addAll(new KeyRoutes(backends, keys).routes());
-routes.addAll(new CollectionRoutes(backends).routes());
+    routes.addAll(new CollectionRoutes(backends).routes());
+    routes.addAll(new SeveralSearches(backends, keys == null ? null : keys.cursorSeal()).routes());
     return routes;
   }
 }

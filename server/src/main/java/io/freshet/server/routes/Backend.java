@@ -1,7 +1,5 @@
 package io.freshet.server.routes;
 
-import io.freshet.server.security.KeyRing;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.freshet.assembly.Rebuilds;
@@ -29,6 +27,7 @@ import io.freshet.search.query.request.Sight;
 import io.freshet.server.erasure.Erasure;
 import io.freshet.server.http.Call;
 import io.freshet.server.security.Grant;
+import io.freshet.server.security.KeyRing;
 import io.freshet.sources.SourceStatus;
 import io.freshet.sources.Sources;
 import io.freshet.staging.ShardBackups;
@@ -49,7 +48,8 @@ public record Backend(
     ClusterView view,
     Admin admin,
     Rebuilds rebuilds,
-    Metadata metadata, KeyRing keyRing,
+    Metadata metadata,
+    KeyRing keyRing,
     Staging staging,
     ShardBackups backups,
     QueryCoordinator queries,
@@ -71,7 +71,10 @@ public record Backend(
   public ClusterMap map() {
     ClusterMap map = view.map();
     if (map == null) {
-      throw new UnavailableException(collection.isDefault() ? "this node has not joined its cluster yet" : "the collection is still being made");
+      throw new UnavailableException(
+          collection.isDefault()
+              ? "this node has not joined its cluster yet"
+              : "the collection is still being made");
     }
     return map;
   }
@@ -87,11 +90,11 @@ public record Backend(
   }
 
   public boolean isConfigured() {
-ClusterMap map = view.map();
-return map != null && map.configuration() != null;
-}
+    ClusterMap map = view.map();
+    return map != null && map.configuration() != null;
+  }
 
-public boolean isClosed() {
+  public boolean isClosed() {
     ClusterMap map = view.map();
     Configuration configuration = map == null ? null : map.configuration();
     return configuration != null && configuration.restoring() != Restoring.NO;

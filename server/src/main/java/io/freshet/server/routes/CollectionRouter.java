@@ -1,20 +1,20 @@
 package io.freshet.server.routes;
 
-import io.freshet.server.http.Call;
 import io.freshet.control.CollectionId;
+import io.freshet.runtime.Loop;
+import io.freshet.runtime.Pauses;
+import io.freshet.runtime.UnavailableException;
+import io.freshet.server.http.Call;
+import io.freshet.server.http.Reply;
+import io.freshet.server.http.Route;
+import io.freshet.server.security.Permission;
+import io.vertx.core.http.HttpMethod;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import io.vertx.core.http.HttpMethod;
 import java.util.stream.IntStream;
-import java.util.List;
-import io.freshet.runtime.Loop;
-import java.util.Map;
-import io.freshet.runtime.Pauses;
-import io.freshet.server.security.Permission;
-import io.freshet.server.http.Reply;
-import io.freshet.server.http.Route;
-import io.freshet.runtime.UnavailableException;
 
 /**
  * Serves each route {@code /v1/X} of a collection at {@code /v1/collections/NAME/X} too. Every
@@ -32,9 +32,11 @@ final class CollectionRouter {
 
   /**
    * @param routesOf must give the same paths in the same order for every collection
-   * @param whileAbsent what answers an admin at some of those paths while no collection has the name
+   * @param whileAbsent what answers an admin at some of those paths while no collection has the
+   *     name
    */
-  CollectionRouter(Backends backends, Function<Backend, List<Route>> routesOf, List<Route> whileAbsent) {
+  CollectionRouter(
+      Backends backends, Function<Backend, List<Route>> routesOf, List<Route> whileAbsent) {
     this.backends = backends;
     this.routesOf = routesOf;
     this.whileAbsent = whileAbsent;
@@ -50,18 +52,23 @@ final class CollectionRouter {
   /** Those of {@code default}. */
   List<Route> plain() {
     return tableOf(backends.first()).stream()
-        .map(route -> route.answeredBy(call -> {
-          var _ = backends.named(CollectionId.DEFAULT.name(), call.grant());
-          return route.endpoint().answer(call);
-        }))
+        .map(route ->
+            route.answeredBy(call -> {
+              var _ = backends.named(CollectionId.DEFAULT.name(), call.grant());
+              return route.endpoint().answer(call);
+            }))
         .toList();
   }
 
   List<Route> named() {
     List<Route> table = tableOf(backends.first());
     return IntStream.range(0, table.size())
-        .mapToObj(place -> table.get(place)
-            .movedTo(NAMED + table.get(place).path().substring(PLAIN.length()), call -> answer(call, place)))
+        .mapToObj(place ->
+            table
+                .get(place)
+                .movedTo(
+                    NAMED + table.get(place).path().substring(PLAIN.length()),
+                    call -> answer(call, place)))
         .toList();
   }
 
@@ -73,27 +80,40 @@ final class CollectionRouter {
     }
     Backend backend = backends.named(name, call.grant());
     Route route = tableOf(backend).get(place);
-    if (!route.method().equals(HttpMethod.GET) && !route.permissions().contains(Permission.SEARCH)) {
+    if (!route.method().equals(HttpMethod.GET)
+        && !route.permissions().contains(Permission.SEARCH)) {
       requireMeant(backend, call.arrivedNanos());
     }
     route.precondition().run();
     return route.endpoint().answer(call);
   }
 
-  /** A request that waited through a pause of this node may be meant for a dropped collection of the same name. */
+  /**
+   * A request that waited through a pause of this node may be meant for a dropped collection of the
+   * same name.
+   */
   private void requireMeant(Backend backend, long arrivedNanos) {
-    if (!backends.wasServedAt(backend, arrivedNanos) && pauses.isDone() && pauses.join().happenedSince(arrivedNanos)) {
-      throw new UnavailableException("nothing was done, because this node paused and has heard of the collection only since; send the request again if it is still wanted");
+    if (!backends.wasServedAt(backend, arrivedNanos)
+        && pauses.isDone()
+        && pauses.join().happenedSince(arrivedNanos)) {
+      throw new UnavailableException(
+          "nothing was done, because this node paused and has heard of the collection only since; send the request again if it is still wanted");
     }
   }
 
   private CompletableFuture<Reply> answerWhileAbsent(Call call, String name, Route asked) {
     for (Route route : whileAbsent) {
-      if (call.grant().isAdmin() && route.method().equals(asked.method()) && route.path().equals(asked.path())) {
+      if (call.grant().isAdmin()
+          && route.method().equals(asked.method())
+          && route.path().equals(asked.path())) {
         return route.endpoint().answer(call);
       }
     }
-    return backends.requireAbsent(name).thenApply(_ -> { throw backends.refusal(name, call.grant()); });
+    return backends
+        .requireAbsent(name)
+        .thenApply(_ -> {
+          throw backends.refusal(name, call.grant());
+        });
   }
 
   /** A request's path as it would be for {@code default}. */

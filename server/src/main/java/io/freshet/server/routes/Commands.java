@@ -148,7 +148,13 @@ final class Commands {
         .thenCompose(_ -> questionsAnsweredBy(path))
         .thenApply(questions -> {
           Configuration present = backend.map().configuration();
-          String state = backend.collection().metadataPrefix() + turn + " " + (present == null ? 0 : present.version()) + " " + questions;
+          String state =
+              backend.collection().metadataPrefix()
+                  + turn
+                  + " "
+                  + (present == null ? 0 : present.version())
+                  + " "
+                  + questions;
           return Hashing.farmHashFingerprint64().hashString(state, UTF_8).asLong();
         });
   }

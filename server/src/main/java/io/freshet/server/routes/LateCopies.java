@@ -20,6 +20,7 @@ enum LateCopies {
           entry("POST /v1/changes", ARE_HARMLESS),
           entry("POST /v1/search", ARE_HARMLESS),
           entry("POST /v1/searches", ARE_HARMLESS),
+          entry("POST /v1/collections/{collection}/searches", ARE_HARMLESS),
           entry("POST /v1/reloads", ARE_HARMLESS),
           entry("POST /v1/sweep", ARE_DROPPED_AFTER_A_PAUSE),
           entry("POST /v1/audit", ARE_HARMLESS),
@@ -54,7 +55,7 @@ enum LateCopies {
           entry("PUT /v1/backup/restore/parts", ARE_HARMLESS),
           entry("PUT /v1/backup/state", LOSE_THEIR_TURN),
           entry("DELETE /v1/collections/{collection}", LOSE_THEIR_TURN),
-entry("POST /v1/keys", LOSE_THEIR_TURN),
+          entry("POST /v1/keys", LOSE_THEIR_TURN),
           entry("DELETE /v1/keys/{name}", LOSE_THEIR_TURN));
 
   /** It throws for a route that may change something and is not listed. */

@@ -15,6 +15,7 @@ public record KeyRing(Metadata metadata, String name, String id) {
   public static final String DEFAULT_ID = CollectionId.DEFAULT.name();
 
   public static KeyRing of(Metadata ofDefault, CollectionId collection, String idInCluster) {
-    return new KeyRing(ofDefault, collection.name(), collection.isDefault() ? DEFAULT_ID : idInCluster);
+    return new KeyRing(
+        ofDefault, collection.name(), collection.isDefault() ? DEFAULT_ID : idInCluster);
   }
 }

@@ -1,7 +1,5 @@
 package io.freshet.server.security;
 
-import java.util.function.UnaryOperator;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -30,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -99,9 +98,11 @@ public final class Keys {
       return grant.isAdmin() && !revoked && !rests();
     }
 
-    Stored with(UnaryOperator<Grant> change) { return new Stored(change.apply(grant), digest, revoked, suspended); }
+    Stored with(UnaryOperator<Grant> change) {
+      return new Stored(change.apply(grant), digest, revoked, suspended);
+    }
 
-Stored withSuspended(boolean is) {
+    Stored withSuspended(boolean is) {
       return new Stored(grant, digest, revoked, is ? true : null);
     }
   }
@@ -422,12 +423,16 @@ Stored withSuspended(boolean is) {
    *
    * @return how long some node may still go by a key without that
    */
-  public static CompletableFuture<Duration> recordMeanings(KeyRing ring, Configuration present) { Metadata metadata = ring.metadata();
+  public static CompletableFuture<Duration> recordMeanings(KeyRing ring, Configuration present) {
+    Metadata metadata = ring.metadata();
     return metadata
         .list(PREFIX, "", 2 * MAX_KEYS)
         .thenCompose(entries ->
             Futures.all(
-                entries.stream().filter(entry -> decode(entry).grant().reaches(ring)).map(entry -> recordMeaning(metadata, entry, present)).toList()))
+                entries.stream()
+                    .filter(entry -> decode(entry).grant().reaches(ring))
+                    .map(entry -> recordMeaning(metadata, entry, present))
+                    .toList()))
         .thenApply(changed -> changed.contains(true) ? MAX_AGE : Duration.ZERO);
   }
 
@@ -454,16 +459,20 @@ Stored withSuspended(boolean is) {
   }
 
   /** For a backup: by name, the roles and digest of each stored key that reaches the collection. */
-public static CompletableFuture<Map<String, JsonNode>> export(KeyRing ring) { return ring.metadata()
+  public static CompletableFuture<Map<String, JsonNode>> export(KeyRing ring) {
+    return ring.metadata()
         .list(PREFIX, "", 2 * MAX_KEYS)
         .thenApply(entries ->
             entries.stream()
                 // A restore must not suspend the key that it runs with.
-                .filter(entry -> !entry.key().equals(PREFIX + FIRST_ADMIN)).filter(entry -> decode(entry).grant().reaches(ring))
+                .filter(entry -> !entry.key().equals(PREFIX + FIRST_ADMIN))
+                .filter(entry -> decode(entry).grant().reaches(ring))
                 .collect(
                     Collectors.toMap(
                         entry -> entry.key().substring(PREFIX.length()),
-                        entry -> Json.MAPPER.readTree(encode(decode(entry).with(Grant::unbound)).toByteArray()))));
+                        entry ->
+                            Json.MAPPER.readTree(
+                                encode(decode(entry).with(Grant::unbound)).toByteArray()))));
   }
 
   public boolean isFirstAdmin(String digest) {
@@ -477,7 +486,8 @@ public static CompletableFuture<Map<String, JsonNode>> export(KeyRing ring) { re
    * @return false if another key has its name
    */
   public static CompletableFuture<Boolean> restore(
-      KeyRing ring, JsonNode exported, Predicate<String> mayBeFirstAdmin) { Metadata metadata = ring.metadata();
+      KeyRing ring, JsonNode exported, Predicate<String> mayBeFirstAdmin) {
+    Metadata metadata = ring.metadata();
     Stored key = Json.MAPPER.treeToValue(exported, Stored.class);
     if (key.grant() == null || key.digest() == null) {
       throw new InvalidInputException("a key needs its grant and its digest");
@@ -503,24 +513,37 @@ public static CompletableFuture<Map<String, JsonNode>> export(KeyRing ring) { re
 
   /** Says whether the key has its name now, which an earlier run may have given it. */
   private static CompletableFuture<Boolean> takeName(KeyRing ring, Stored key) {
-return ring.metadata().compareAndSet(placeOf(key), 0, encode(key))
- .thenCompose(_ -> ring.metadata().get(placeOf(key)))
- .thenCompose(held -> held.isEmpty() ? completedFuture(true) : extend(ring, key, held.get()));
-}
+    return ring.metadata()
+        .compareAndSet(placeOf(key), 0, encode(key))
+        .thenCompose(_ -> ring.metadata().get(placeOf(key)))
+        .thenCompose(
+            held -> held.isEmpty() ? completedFuture(true) : extend(ring, key, held.get()));
+  }
 
-/** Each collection's backup brings the key anew. A filter or a list of fields fits only one of them. */
-private static CompletableFuture<Boolean> extend(KeyRing ring, Stored key, Metadata.Entry entry) {
-Stored held = decode(entry);
-boolean isSame = held.digest().equals(key.digest());
-if (!isSame || held.grant().reaches(ring)) {
-return completedFuture(isSame);
-}
-if (held.grant().filter() != null || held.grant().fields() != null) {
-return completedFuture(false);
-}
-return ring.metadata().compareAndSet(entry.key(), entry.revision(), encode(held.with(grant -> grant.alsoIn(ring))))
- .thenCompose(won -> won ? completedFuture(true) : ring.metadata().get(entry.key()).thenCompose(now -> now.isEmpty() ? completedFuture(true) : extend(ring, key, now.get())));
-}
+  /**
+   * Each collection's backup brings the key anew. A filter or a list of fields fits only one of
+   * them.
+   */
+  private static CompletableFuture<Boolean> extend(KeyRing ring, Stored key, Metadata.Entry entry) {
+    Stored held = decode(entry);
+    boolean isSame = held.digest().equals(key.digest());
+    if (!isSame || held.grant().reaches(ring)) {
+      return completedFuture(isSame);
+    }
+    if (held.grant().filter() != null || held.grant().fields() != null) {
+      return completedFuture(false);
+    }
+    return ring.metadata()
+        .compareAndSet(
+            entry.key(), entry.revision(), encode(held.with(grant -> grant.alsoIn(ring))))
+        .thenCompose(won ->
+            won
+                ? completedFuture(true)
+                : ring.metadata()
+                    .get(entry.key())
+                    .thenCompose(now ->
+                        now.isEmpty() ? completedFuture(true) : extend(ring, key, now.get())));
+  }
 
   private static Optional<Grant> find(Copy copy, String digest) {
     if (copy.suspended().containsKey(digest)) {

@@ -53,7 +53,7 @@ paths:
   /v1/searches:
     post:
       operationId: searchAll
-      summary: Answers several searches at one cut. If one fails, the request does.
+      summary: Answers several searches, those of each collection at one cut. If one fails, the request does.
       x-roles: [search]
       requestBody:
         required: true
@@ -63,7 +63,15 @@ paths:
               type: object
               required: [searches]
               properties:
-                searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Query"}}
+                searches: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Query"}, description: "Each may also name its `collection`."}
+                merge:
+                  type: object
+                  description: Asks for one list of all hits.
+                  required: [by]
+                  properties:
+                    by: {enum: [rank, sort]}
+                    limit: {type: integer, default: 10}
+                    offset: {type: integer, default: 0}
                 wait_for: {type: [string, array], items: {type: string}}
                 timeout_ms: {type: integer}
                 max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
@@ -77,6 +85,7 @@ paths:
                 required: [results, took_ms, request_id]
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/SearchReply"}}
+                  hits: {type: array, items: {type: object, required: [collection, id]}, description: "With `merge`, the one list. The results then have no hits."}
                   took_ms: {type: number}
                   request_id: {$ref: "#/components/schemas/RequestId"}
         default: {$ref: "#/components/responses/Error"}

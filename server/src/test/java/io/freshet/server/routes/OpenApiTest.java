@@ -29,7 +29,8 @@ class OpenApiTest {
     Backend unused =
         new Backend(
             CollectionId.DEFAULT,
-            new World(1).node("a").environment(), null,
+            new World(1).node("a").environment(),
+            null,
             null,
             null,
             null,

@@ -1,7 +1,5 @@
 package io.freshet.server.security;
 
-import io.freshet.control.CollectionId;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Role;
@@ -234,7 +233,8 @@ class KeysTest {
     here.revoke("admin").join();
     Keys renewed = start("renewed", Secrets.newKey());
     world.await(renewed.revoke("ops"));
-    JsonNode revocation = Keys.export(ofDefault(metadata)).join().get("admin/" + Secrets.digest(ADMIN));
+    JsonNode revocation =
+        Keys.export(ofDefault(metadata)).join().get("admin/" + Secrets.digest(ADMIN));
 
     assertThat(Keys.restore(ofDefault(new FakeMetadata()), revocation, renewed::isFirstAdmin))
         .isCompletedWithValue(true);
@@ -445,9 +445,11 @@ class KeysTest {
     return new Keys(world.node(node).restart(), view, metadata, Secrets.digest(firstAdminKey));
   }
 
-  private static KeyRing ofDefault(Metadata metadata) { return KeyRing.of(metadata, CollectionId.DEFAULT, ""); }
+  private static KeyRing ofDefault(Metadata metadata) {
+    return KeyRing.of(metadata, CollectionId.DEFAULT, "");
+  }
 
-private static final class FakeMetadata implements Metadata {
+  private static final class FakeMetadata implements Metadata {
     final SortedMap<String, Entry> entries = new TreeMap<>();
     boolean down;
     int reads;

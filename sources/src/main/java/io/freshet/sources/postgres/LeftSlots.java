@@ -1,10 +1,8 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.control.CollectionId;
-import java.sql.Statement;
-
 import static java.util.Objects.requireNonNull;
 
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
@@ -19,6 +17,7 @@ import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -77,15 +76,16 @@ public final class LeftSlots {
   }
 
   public static boolean mayMakeSlots(Configuration configuration) {
-return configuration.sources().values().stream().anyMatch(block -> block.path("type").asString("").equals("postgres"));
-}
+    return configuration.sources().values().stream()
+        .anyMatch(block -> block.path("type").asString("").equals("postgres"));
+  }
 
-/** Whether any source, present or former, may still have a slot. */
-public static CompletableFuture<Boolean> areLeft(Metadata metadata) {
-return metadata.count(PREFIX).thenApply(notes -> notes > 0);
-}
+  /** Whether any source, present or former, may still have a slot. */
+  public static CompletableFuture<Boolean> areLeft(Metadata metadata) {
+    return metadata.count(PREFIX).thenApply(notes -> notes > 0);
+  }
 
-/** Starts the work, for one node of the cluster. */
+  /** Starts the work, for one node of the cluster. */
   public static Running start(Context context, Activity activity) {
     return Task.light(
         "left-slots",
@@ -130,11 +130,13 @@ return metadata.count(PREFIX).thenApply(notes -> notes > 0);
       if (Database.column(connection, "select system_identifier from pg_control_system()")
           .contains(note.server())) {
         slots.dropAll(connection);
-if (CollectionId.isOfAnother(context.clusterId())) {
-try (Statement statement = connection.createStatement()) {
-statement.execute("DROP PUBLICATION IF EXISTS " + Slots.publicationOf(context.clusterId(), note.source()));
-}
-}
+        if (CollectionId.isOfAnother(context.clusterId())) {
+          try (Statement statement = connection.createStatement()) {
+            statement.execute(
+                "DROP PUBLICATION IF EXISTS "
+                    + Slots.publicationOf(context.clusterId(), note.source()));
+          }
+        }
       }
       forget(context, note);
     } catch (SQLException | InvalidInputException e) {

@@ -1,7 +1,5 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.sources.stream.Source.Problem;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +17,7 @@ import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
+import io.freshet.sources.stream.Source.Problem;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
@@ -60,13 +59,14 @@ public final class PostgresSource implements Source {
    * @throws InvalidInputException naming the cause and the place
    */
   public PostgresSource(String name, Setting block, Configuration configuration) {
-this(name, block, configuration, "");
-}
+    this(name, block, configuration, "");
+  }
 
-/**
- * @param collectionId as {@link Context#clusterId}
- */
-public PostgresSource(String name, Setting block, Configuration configuration, String collectionId) {
+  /**
+   * @param collectionId as {@link Context#clusterId}
+   */
+  public PostgresSource(
+      String name, Setting block, Configuration configuration, String collectionId) {
     this.name = name;
     block.allowOnly(
         "type",

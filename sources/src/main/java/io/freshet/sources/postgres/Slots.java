@@ -1,13 +1,12 @@
 package io.freshet.sources.postgres;
 
-import io.freshet.control.CollectionId;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Metadata;
 import io.freshet.model.Doubt;
 import io.freshet.runtime.UnavailableException;
@@ -91,16 +90,21 @@ final class Slots {
     lastEpoch = new Stored<>(metadata, LAST_NUMBER, Long.class);
     stored = new Stored<>(metadata, EPOCHS + source, Epoch.class);
     prefix = nameIn(context.clusterId(), source) + "_";
-}
+  }
 
-private static String nameIn(String collectionId, String source) {
-return "%s_%08x".formatted(sqlName(source), Hashing.murmur3_32_fixed().hashString(collectionId + "/" + source, UTF_8).asInt());
-}
+  private static String nameIn(String collectionId, String source) {
+    return "%s_%08x"
+        .formatted(
+            sqlName(source),
+            Hashing.murmur3_32_fixed().hashString(collectionId + "/" + source, UTF_8).asInt());
+  }
 
-/** The one that a connector manages. Two collections may have sources of one name in one database. */
-static String publicationOf(String collectionId, String source) {
-return CollectionId.isOfAnother(collectionId) ? nameIn(collectionId, source) : sqlName(source);
-}
+  /**
+   * The one that a connector manages. Two collections may have sources of one name in one database.
+   */
+  static String publicationOf(String collectionId, String source) {
+    return CollectionId.isOfAnother(collectionId) ? nameIn(collectionId, source) : sqlName(source);
+  }
 
   /** A name for the source that needs no quotes, and leaves room for a suffix. */
   static String sqlName(String source) {

@@ -37,7 +37,8 @@ import java.util.stream.IntStream;
 /**
  * The cluster as a source sees it, under one configuration.
  *
- * @param clusterId names the collection among those of all clusters. For {@code default} it is the cluster's id
+ * @param clusterId names the collection among those of all clusters. For {@code default} it is the
+ *     cluster's id
  * @param shardCount as of now, since a connector reads on through a split
  * @param writer stages live changes, with their quick lookups, and wakes the resolvers
  * @param scratch a folder on the node's disk, for files that need not outlive it

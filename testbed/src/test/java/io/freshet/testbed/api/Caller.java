@@ -1,17 +1,14 @@
 package io.freshet.testbed.api;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Streams;
-import io.freshet.client.Tokens;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import io.freshet.cli.Main;
-import io.freshet.model.Fence;
+import io.freshet.client.Tokens;
 import io.freshet.model.json.Json;
 import io.freshet.server.routes.Api;
 import java.io.PrintWriter;
@@ -31,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -91,12 +89,19 @@ final class Caller {
 
   private final @Nullable String collection;
 
-Caller(String url) { this(url, null); }
+  Caller(String url) {
+    this(url, null);
+  }
 
-private Caller(String url, @Nullable String collection) { this.url = url; this.collection = collection; }
+  private Caller(String url, @Nullable String collection) {
+    this.url = url;
+    this.collection = collection;
+  }
 
-/** The same node, with every path and command meant for this collection. */
-Caller in(String name) { return new Caller(url, name); }
+  /** The same node, with every path and command meant for this collection. */
+  Caller in(String name) {
+    return new Caller(url, name);
+  }
 
   static Run freshet(String... arguments) {
     StringWriter out = new StringWriter();
@@ -117,7 +122,10 @@ Caller in(String name) { return new Caller(url, name); }
   /** Runs a command against this node. */
   Run command(Object... arguments) {
     return freshet(
-        Streams.concat(Stream.of(arguments).map(Object::toString), Stream.of("--url", url), Stream.ofNullable(collection).map("--collection="::concat))
+        Streams.concat(
+                Stream.of(arguments).map(Object::toString),
+                Stream.of("--url", url),
+                Stream.ofNullable(collection).map("--collection="::concat))
             .toArray(String[]::new));
   }
 
@@ -177,7 +185,12 @@ Caller in(String name) { return new Caller(url, name); }
     headers.putAll(again.headers().map());
     Stream.of(first, again)
         .flatMap(answer -> answer.headers().firstValue("Freshet-Token").stream())
-        .reduce((one, other) -> { Tokens both = new Tokens(); both.add(one); both.add(other); return both.merged(); })
+        .reduce((one, other) -> {
+          Tokens both = new Tokens();
+          both.add(one);
+          both.add(other);
+          return both.merged();
+        })
         .ifPresent(token -> headers.put("Freshet-Token", List.of(token)));
     return HttpHeaders.of(headers, (_, _) -> true);
   }
@@ -189,7 +202,12 @@ Caller in(String name) { return new Caller(url, name); }
 
   Answer send(String method, String target, byte[] body, String... headers) {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + (collection == null ? target : target.replaceFirst("^/v1/", "/v1/collections/" + collection + "/"))))
+        HttpRequest.newBuilder(
+                URI.create(
+                    url
+                        + (collection == null
+                            ? target
+                            : target.replaceFirst("^/v1/", "/v1/collections/" + collection + "/"))))
             .timeout(Duration.ofMinutes(2))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     if (headers.length > 0) {
@@ -198,7 +216,10 @@ Caller in(String name) { return new Caller(url, name); }
     HttpResponse<String> response =
         HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
     Answer answer = new Answer(response.statusCode(), response.headers(), response.body());
-    check(method, response.uri().getRawPath().replaceFirst("^/v1/collections/[^/]+/", "/v1/"), answer);
+    check(
+        method,
+        response.uri().getRawPath().replaceFirst("^/v1/collections/[^/]+/", "/v1/"),
+        answer);
     return answer;
   }
 

@@ -80,6 +80,68 @@ class RestoreKeysTest {
     }
   }
 
+  @Test
+  void keyReachesOnlyItsCollectionsAlsoAfterADropAndARestore() throws IOException {
+    Path backup = dir.resolve("backup");
+    Path yaml = Files.writeString(dir.resolve("other.yaml"), Caller.YAML);
+    Path plain = dir.resolve("plain.key");
+    Path both = dir.resolve("both.key");
+    try (Secured old = start("old", "first")) {
+      Path admin = old.firstKey();
+      for (String name : List.of("a", "b", "c")) {
+        assertThat(old.run(admin, "config", "apply", yaml, "--collection", name).exitCode())
+            .isZero();
+      }
+      Files.writeString(plain, old.run(admin, "keys", "create", "plain", "--role", "search").out());
+      Files.writeString(
+          both,
+          old.run(admin, "keys", "create", "both", "--role", "search", "--collection", "a,b,c")
+              .out());
+      assertThat(
+              old.run(
+                      admin,
+                      "keys",
+                      "create",
+                      "bound",
+                      "--role",
+                      "search",
+                      "--collection",
+                      "a,b",
+                      "--field",
+                      "catalog")
+                  .err())
+          .contains("only one collection");
+      assertThat(searchedBy(old, plain)).containsExactly("default");
+      assertThat(searchedBy(old, both)).containsExactly("a", "b", "c");
+
+      old.run(admin, "collections", "drop", "c", "--yes");
+      old.run(admin, "config", "apply", yaml, "--collection", "c");
+
+      assertThat(searchedBy(old, both)).containsExactly("a", "b");
+      assertThat(old.run(both, "collections").out()).doesNotContain("default");
+      assertThat(old.run(admin, "keys", "list").out()).contains("c (dropped)");
+      assertThat(old.run(admin, "backup", backup).exitCode()).isZero();
+    }
+    try (Secured fresh = start("new", "first")) {
+      Caller.Run restored = fresh.run(fresh.firstKey(), "restore", backup, "--keys");
+      assertThat(restored.exitCode()).as(restored.err()).isZero();
+      assertThat(searchedBy(fresh, plain)).containsExactly("default");
+      assertThat(searchedBy(fresh, both)).containsExactly("a", "b");
+    }
+  }
+
+  private static List<String> searchedBy(Secured node, Path key) {
+    return Stream.of("default", "a", "b", "c")
+        .filter(name -> {
+          Caller.Run run = node.run(key, "search", "rye", "--collection", name);
+          assertThat(run.exitCode() == 0 || run.err().contains("does not reach"))
+              .as(run.err())
+              .isTrue();
+          return run.exitCode() == 0;
+        })
+        .toList();
+  }
+
   private record Secured(Server server, String url, Path secrets) implements AutoCloseable {
     Path firstKey() {
       return secrets.resolve("admin.key");

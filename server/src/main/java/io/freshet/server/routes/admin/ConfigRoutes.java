@@ -1,9 +1,5 @@
 package io.freshet.server.routes.admin;
 
-import io.freshet.control.ClusterMap;
-import io.freshet.search.index.StoredKeywords.Count;
-import io.freshet.consensus.wire.Standing;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -12,6 +8,7 @@ import com.google.common.base.Utf8;
 import io.freshet.assembly.Rebuilds;
 import io.freshet.assembly.Reveals;
 import io.freshet.assembly.StoredReason;
+import io.freshet.control.ClusterMap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
@@ -374,22 +371,23 @@ public final class ConfigRoutes {
   private CompletableFuture<Reply> awaitInForce(Plan plan, long deadline) {
     long version = plan.next().version();
     ClusterMap map = backend.view().map();
-// A new collection has no shard for a moment.
-CompletableFuture<List<Optional<Staging.ShardStatus>>> shards = map == null ? completedFuture(List.of(Optional.empty())) : backend.shardStatuses(map);
-return shards.thenCompose(statuses -> {
-          if (statuses.stream()
-              .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
-            return completedFuture(outline(plan, plan.next().building() == null, null, null));
-          }
-          if (backend.environment().loop().nanoTime() - deadline > 0) {
-            throw new Refusal(
-                ErrorCode.TIMEOUT,
-                "configuration "
-                    + version
-                    + " is accepted, but not yet in force in every shard; apply it again to go on waiting");
-          }
-          return backend.pause(POLL).thenCompose(_ -> awaitInForce(plan, deadline));
-        });
+    // A new collection has no shard for a moment.
+    CompletableFuture<List<Optional<Staging.ShardStatus>>> shards =
+        map == null ? completedFuture(List.of(Optional.empty())) : backend.shardStatuses(map);
+    return shards.thenCompose(statuses -> {
+      if (statuses.stream()
+          .allMatch(status -> status.isPresent() && status.get().configuration() >= version)) {
+        return completedFuture(outline(plan, plan.next().building() == null, null, null));
+      }
+      if (backend.environment().loop().nanoTime() - deadline > 0) {
+        throw new Refusal(
+            ErrorCode.TIMEOUT,
+            "configuration "
+                + version
+                + " is accepted, but not yet in force in every shard; apply it again to go on waiting");
+      }
+      return backend.pause(POLL).thenCompose(_ -> awaitInForce(plan, deadline));
+    });
   }
 
   private Reply outline(
@@ -406,11 +404,19 @@ return shards.thenCompose(statuses -> {
   }
 
   /** A new collection has no item that its configuration could reveal. */
-static Reply previewOfFirst(Plan plan) {
-return Reply.value(new Outline(plan.next().version(), false, plan.target().index(), plan.steps(), false, Reveals.Count.NONE, null));
-}
+  static Reply previewOfFirst(Plan plan) {
+    return Reply.value(
+        new Outline(
+            plan.next().version(),
+            false,
+            plan.target().index(),
+            plan.steps(),
+            false,
+            Reveals.Count.NONE,
+            null));
+  }
 
-/** Groups and fields only: the settings of sources and lookups may hold secrets. */
+  /** Groups and fields only: the settings of sources and lookups may hold secrets. */
   private static Reply schema(Configuration configuration) {
     return Reply.object(out -> {
       out.writeNumberProperty("version", configuration.version());

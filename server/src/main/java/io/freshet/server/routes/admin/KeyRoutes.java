@@ -1,9 +1,7 @@
 package io.freshet.server.routes.admin;
 
-import io.freshet.server.routes.Backends;
-import io.freshet.control.CollectionId;
-
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Names;
 import io.freshet.runtime.NodeId;
@@ -14,6 +12,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Backends;
 import io.freshet.server.security.FilterMeaning;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Keys;
@@ -47,7 +46,8 @@ public final class KeyRoutes {
       @Nullable List<String> roles,
       @Nullable List<String> groups,
       @Nullable ObjectNode filter,
-      @Nullable List<String> fields, @Nullable List<String> collections) {}
+      @Nullable List<String> fields,
+      @Nullable List<String> collections) {}
 
   /**
    * @param suspended null unless it is
@@ -77,8 +77,7 @@ public final class KeyRoutes {
                 keys()
                     .list()
                     .thenApply(grants ->
-                        Reply.value(
-                            Map.of("keys", grants.stream().map(this::listed).toList())))),
+                        Reply.value(Map.of("keys", grants.stream().map(this::listed).toList())))),
         Route.post(
             "/v1/keys",
             call -> call.body().thenCompose(body -> create(Bodies.read(body, Key.class)))),
@@ -87,25 +86,34 @@ public final class KeyRoutes {
   }
 
   private CompletableFuture<Reply> create(Key key) {
-// An old map would bind the key to a collection that has been dropped since.
-return (key.collections() == null ? CompletableFuture.allOf() : backends.first().admin().catchUp())
- .thenCompose(_ -> { List<Backend> reached = reachedBy(key); return withMeaning(toGrant(key, reached), reached.getFirst()); })
+    // An old map would bind the key to a collection that has been dropped since.
+    return (key.collections() == null
+            ? CompletableFuture.allOf()
+            : backends.first().admin().catchUp())
+        .thenCompose(_ -> {
+          List<Backend> reached = reachedBy(key);
+          return withMeaning(toGrant(key, reached), reached.getFirst());
+        })
         .thenCompose(keys()::create)
         .thenApply(secret ->
             Reply.value(Map.of("key", secret)).withHeaders(Map.of("Cache-Control", "no-store")));
   }
 
   private List<Backend> reachedBy(Key key) {
-if (key.collections() == null) {
-return List.of(backends.first());
-}
-if (key.collections().isEmpty() || key.collections().size() > CollectionId.MOST) {
-throw new InvalidInputException("\"collections\" must name 1 to " + CollectionId.MOST + " collections");
-}
-return key.collections().stream().distinct().map(name -> backends.named(String.valueOf(name), Grant.LOOPBACK)).toList();
-}
+    if (key.collections() == null) {
+      return List.of(backends.first());
+    }
+    if (key.collections().isEmpty() || key.collections().size() > CollectionId.MOST) {
+      throw new InvalidInputException(
+          "\"collections\" must name 1 to " + CollectionId.MOST + " collections");
+    }
+    return key.collections().stream()
+        .distinct()
+        .map(name -> backends.named(String.valueOf(name), Grant.LOOPBACK))
+        .toList();
+  }
 
-private CompletableFuture<Grant> withMeaning(Grant grant, Backend backend) {
+  private CompletableFuture<Grant> withMeaning(Grant grant, Backend backend) {
     ObjectNode filter = grant.filter();
     return filter == null
         ? CompletableFuture.completedFuture(grant)
@@ -178,17 +186,20 @@ private CompletableFuture<Grant> withMeaning(Grant grant, Backend backend) {
             key.fields(),
             null);
     if (key.filter() != null || key.fields() != null) {
-      checkBounds(grant, reached); }
-if (grant.isAdmin() && key.collections() != null) {
-throw new InvalidInputException("an admin's key reaches every collection, so it takes no \"collections\"");
-}
-return grant.in(reached.stream().map(Backend::keyRing).toList());
+      checkBounds(grant, reached);
+    }
+    if (grant.isAdmin() && key.collections() != null) {
+      throw new InvalidInputException(
+          "an admin's key reaches every collection, so it takes no \"collections\"");
+    }
+    return grant.in(reached.stream().map(Backend::keyRing).toList());
   }
 
   private static void checkBounds(Grant grant, List<Backend> reached) {
-if (reached.size() > 1) {
-throw new InvalidInputException("a key with a \"filter\" or \"fields\" can reach only one collection");
-}
+    if (reached.size() > 1) {
+      throw new InvalidInputException(
+          "a key with a \"filter\" or \"fields\" can reach only one collection");
+    }
     if (!BINDABLE.containsAll(grant.permissions())) {
       throw new InvalidInputException(
           "a key with a \"filter\" or \"fields\" can have only the roles search, hidden and feed");
@@ -206,12 +217,17 @@ throw new InvalidInputException("a key with a \"filter\" or \"fields\" can reach
         grant.permissions().stream().sorted().map(Permission::label).toList(),
         grant.groups().stream().sorted().toList(),
         grant.filter(),
-        grant.fields(), grant.collections() == null ? null : grant.collections().entrySet().stream().map(this::describe).sorted().toList()); }
+        grant.fields(),
+        grant.collections() == null
+            ? null
+            : grant.collections().entrySet().stream().map(this::describe).sorted().toList());
+  }
 
-private String describe(Map.Entry<String, String> bound) {
-Backend now = backends.find(bound.getValue());
-return bound.getValue() + (now != null && now.keyRing().id().equals(bound.getKey()) ? "" : " (dropped)");
-}
+  private String describe(Map.Entry<String, String> bound) {
+    Backend now = backends.find(bound.getValue());
+    return bound.getValue()
+        + (now != null && now.keyRing().id().equals(bound.getKey()) ? "" : " (dropped)");
+  }
 
   private Keys keys() {
     if (keys == null) {

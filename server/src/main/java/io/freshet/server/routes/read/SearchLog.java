@@ -8,6 +8,8 @@ import io.freshet.runtime.Futures;
 import io.freshet.search.query.Profile;
 import io.freshet.search.query.SearchResult;
 import io.freshet.server.http.Call;
+import io.freshet.server.http.Refusal;
+import io.freshet.server.http.Reply;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -75,7 +77,14 @@ final class SearchLog {
     }
   }
 
-  void failed(Call call, byte[] body, int status, Throwable failure) {
+  /** Logs a failure, and gives the reply to it. */
+  Reply refusal(Call call, byte[] body, Throwable failure) {
+    Reply error = Refusal.replyTo(failure);
+    failed(call, body, error.status(), failure);
+    return error;
+  }
+
+  private void failed(Call call, byte[] body, int status, Throwable failure) {
     write(
         status < 500 && status != 408 ? refused : failed,
         call,

@@ -11,7 +11,6 @@ import io.freshet.search.query.SearchResult;
 import io.freshet.search.query.request.SearchGroup;
 import io.freshet.search.query.request.Sight;
 import io.freshet.server.http.Call;
-import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
-/** One search, or several at one cut. Both pass the same checks, here. */
+/** The searches of one collection: one, or several at one cut. Both pass the same checks, here. */
 public final class SearchRoutes {
   static final String MAX_LAG = "max_lag_ms";
   private static final String AFTER = "after";
@@ -39,7 +38,7 @@ public final class SearchRoutes {
   /**
    * @param staleness as it was before the searches began
    */
-  private record Found(List<SearchResult> results, Staleness staleness) {}
+  record Found(List<SearchResult> results, Staleness staleness) {}
 
   private final Backend backend;
   private final @Nullable CursorSeal seal;
@@ -54,46 +53,76 @@ public final class SearchRoutes {
   }
 
   public List<Route> routes() {
-    return List.of(route("/v1/search", Count.ONE), route("/v1/searches", Count.SEVERAL));
+    return List.of(
+        Route.post("/v1/search", call -> call.body().thenCompose(body -> answer(call, body)))
+            .allow(Permission.SEARCH)
+            .provided(backend::requireOpenToViewers));
   }
 
-  private Route route(String path, Count count) {
-    return Route.post(path, call -> call.body().thenCompose(body -> answer(call, body, count)))
-        .allow(Permission.SEARCH)
-        .provided(backend::requireOpenToViewers);
-  }
-
-  private CompletableFuture<Reply> answer(Call call, byte[] body, Count count) {
+  private CompletableFuture<Reply> answer(Call call, byte[] body) {
     return completedFuture(body)
         .thenApply(Json::readTree)
         .thenApply(query -> query.isMissingNode() ? Json.MAPPER.createObjectNode() : query)
+        .thenCompose(query -> find(call, query, Count.ONE))
+        .handle((found, failure) -> {
+          if (failure != null) {
+            return log.refusal(call, body, failure);
+          }
+          log.answered(call, body, found.results());
+          long micros = call.trace().microsSoFar();
+          return Reply.json(
+              page(found.results().getFirst(), found.staleness(), micros, trace(call, micros)));
+        });
+  }
+
+  /** Answers a body of {@code /v1/searches} whose members are all of this collection. */
+  CompletableFuture<Found> findAll(Call call, JsonNode group) {
+    return completedFuture(true)
+        .thenRun(backend::requireOpenToViewers)
+        .thenCompose(_ -> find(call, group, Count.SEVERAL));
+  }
+
+  private CompletableFuture<Found> find(Call call, JsonNode body, Count count) {
+    return completedFuture(body)
         .thenApply(query -> openCursors(query, count))
         .thenCompose(query -> spellFilters(query, count))
-        .thenCompose(query -> search(call, query, count))
-        .handle((found, failure) -> {
-          if (failure == null) {
-            log.answered(call, body, found.results());
-            return reply(call, found, count);
-          }
-          Reply error = Refusal.replyTo(failure);
-          log.failed(call, body, error.status(), failure);
-          return error;
-        });
+        .thenCompose(query -> search(call, query, count));
   }
 
   private JsonNode openCursors(JsonNode query, Count count) {
     for (JsonNode search : count == Count.ONE ? List.of(query) : SearchGroup.bodies(query)) {
-      if (seal != null && search.path(AFTER).isString()) {
-        search.asObject().put(AFTER, seal.open(search.path(AFTER).asString()));
+      if (search.path(AFTER).isString()) {
+        String cursor = unmarked(search.path(AFTER).asString());
+        search.asObject().put(AFTER, seal == null ? cursor : seal.open(cursor));
       }
     }
     return query;
   }
 
   private SearchResult sealed(SearchResult result) {
-    return seal == null || result.next() == null || !backend.environment().level().isSince06()
+    String next = result.next();
+    return next == null
         ? result
-        : result.withNext(seal.seal(result.next()));
+        : result.withNext(
+            markOfCursors()
+                + (seal == null || !backend.environment().level().isSince06()
+                    ? next
+                    : seal.seal(next)));
+  }
+
+  /** What this collection's cursors begin with. No cursor has a dot otherwise. */
+  private String markOfCursors() {
+    return backend.collection().isDefault() ? "" : "c" + backend.collection().number() + ".";
+  }
+
+  private String unmarked(String cursor) {
+    String mark = cursor.substring(0, cursor.indexOf('.') + 1);
+    if (!mark.equals(markOfCursors())) {
+      throw new InvalidInputException(
+          "after: expected the 'next' of an earlier reply from the collection "
+              + backend.collection().name());
+    }
+    return cursor.substring(mark.length());
   }
 
   private CompletableFuture<JsonNode> spellFilters(JsonNode query, Count count) {
@@ -136,24 +165,14 @@ public final class SearchRoutes {
     }
   }
 
-  private static Reply reply(Call call, Found found, Count count) {
-    long micros = call.trace().microsSoFar();
-    Consumer<JsonGenerator> trace =
-        out -> {
-          Profile.writeMillis(out, "took_ms", micros);
-          out.writeStringProperty("request_id", call.trace().id());
-        };
-    if (count == Count.ONE) {
-      return Reply.json(page(found.results().getFirst(), found.staleness(), micros, trace));
-    }
-    Iterable<Consumer<JsonGenerator>> pages =
-        Iterables.concat(
-            Iterables.transform(
-                found.results(), one -> page(one, found.staleness(), micros, _ -> {})));
-    return Reply.json(Reply.listSteps("results", pages, trace));
+  static Consumer<JsonGenerator> trace(Call call, long micros) {
+    return out -> {
+      Profile.writeMillis(out, "took_ms", micros);
+      out.writeStringProperty("request_id", call.trace().id());
+    };
   }
 
-  private static Iterable<Consumer<JsonGenerator>> page(
+  static Iterable<Consumer<JsonGenerator>> page(
       SearchResult found, Staleness staleness, long micros, Consumer<JsonGenerator> rest) {
     SearchResult result = found.withLagging(staleness.shards());
     return Reply.listSteps(

@@ -74,7 +74,7 @@ final class ClusterMeters {
               if (map != null) {
                 recordStaleness(backend.staleness());
               }
-              
+
               recordShards(map == null ? null : map.configuration(), shards.join());
               recordSources(sources.join().orElse(List.of()));
               recordAudits(Maps.uniqueIndex(audits.join().orElse(List.of()), AuditStatus::group));
@@ -83,17 +83,26 @@ final class ClusterMeters {
   }
 
   /** What concerns no collection is reported once, with {@code default}. */
-private CompletableFuture<Void> refreshNode(@Nullable ClusterMap map, ControlStatus control, Executor executor) {
-if (!backend.collection().isDefault()) { return CompletableFuture.allOf(); }
-return backend.askConsensus(consensus -> consensus.badStores().size())
- .thenAcceptBothAsync(backend.askConsensus(consensus -> consensus.awaitedWitnesses().size()), (badStores, awaited) -> {
-recordNodes(map, control);
-badStores.ifPresent(count -> set("stores.bad", "Stores of this node that are damaged or failing", count));
-awaited.ifPresent(count -> set("witnesses.awaited", "Peers that must confirm this node's disk", count));
-}, executor);
-}
+  private CompletableFuture<Void> refreshNode(
+      @Nullable ClusterMap map, ControlStatus control, Executor executor) {
+    if (!backend.collection().isDefault()) {
+      return CompletableFuture.allOf();
+    }
+    return backend
+        .askConsensus(consensus -> consensus.badStores().size())
+        .thenAcceptBothAsync(
+            backend.askConsensus(consensus -> consensus.awaitedWitnesses().size()),
+            (badStores, awaited) -> {
+              recordNodes(map, control);
+              badStores.ifPresent(count ->
+                  set("stores.bad", "Stores of this node that are damaged or failing", count));
+              awaited.ifPresent(count ->
+                  set("witnesses.awaited", "Peers that must confirm this node's disk", count));
+            },
+            executor);
+  }
 
-private void recordNodes(@Nullable ClusterMap map, ControlStatus control) {
+  private void recordNodes(@Nullable ClusterMap map, ControlStatus control) {
     Collection<NodeInfo> nodes = map == null ? List.of() : map.nodes().values();
     set(
         "control.reachable",

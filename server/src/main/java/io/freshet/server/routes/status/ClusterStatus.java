@@ -55,17 +55,39 @@ record ClusterStatus(
     List<Shard> shards,
     Map<String, Freshness> groups,
     List<SourceStatus> sources,
-    List<AuditStatus> sourceAudits, @Nullable List<Other> collections) {
+    List<AuditStatus> sourceAudits,
+    @Nullable List<Other> collections) {
 
-/** A collection beside the one that the other figures are of. */
-record Other(String name, boolean healthy, boolean partial, long items, int shards, long configuration) {}
+  /** A collection beside the one that the other figures are of. */
+  record Other(
+      String name, boolean healthy, boolean partial, long items, int shards, long configuration) {}
 
-ClusterStatus withOthers(List<String> theirProblems, List<Other> others) {
-List<String> all = Stream.concat(problems.stream(), theirProblems.stream()).distinct().limit(2 * MAX_PROBLEMS).toList();
-return new ClusterStatus(all.isEmpty(), partial, all, warnings, cluster, configuration, items, node, control, splitting, nodes, shards, groups, sources, sourceAudits, others);
-}
+  ClusterStatus withOthers(List<String> theirProblems, List<Other> others) {
+    List<String> all =
+        Stream.concat(problems.stream(), theirProblems.stream())
+            .distinct()
+            .limit(2 * MAX_PROBLEMS)
+            .toList();
+    return new ClusterStatus(
+        all.isEmpty(),
+        partial,
+        all,
+        warnings,
+        cluster,
+        configuration,
+        items,
+        node,
+        control,
+        splitting,
+        nodes,
+        shards,
+        groups,
+        sources,
+        sourceAudits,
+        others);
+  }
 
-private static final int MAX_PROBLEMS = 50;
+  private static final int MAX_PROBLEMS = 50;
   private static final Set<String> WORKING_SOURCE_STATES = Set.of("snapshot", "running");
 
   record Control(
@@ -134,7 +156,10 @@ private static final int MAX_PROBLEMS = 50;
         null,
         List.of(),
         List.of(),
-        Map.of(), List.of(), List.of(), null);
+        Map.of(),
+        List.of(),
+        List.of(),
+        null);
   }
 
   static ClusterStatus of(
@@ -225,9 +250,12 @@ private static final int MAX_PROBLEMS = 50;
             .toList(),
         shards,
         groups,
-        sources == null ? List.of() : sources, sourceAudits, null); }
+        sources == null ? List.of() : sources,
+        sourceAudits,
+        null);
+  }
 
-/** Whether its live changes flow, as they do beside a snapshot. */
+  /** Whether its live changes flow, as they do beside a snapshot. */
   static boolean isWorking(SourceStatus source) {
     return WORKING_SOURCE_STATES.contains(source.state());
   }

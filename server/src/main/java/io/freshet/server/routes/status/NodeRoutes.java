@@ -1,15 +1,10 @@
 package io.freshet.server.routes.status;
 
-import io.freshet.server.routes.Backends;
-import io.freshet.control.CollectionId;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.freshet.control.CollectionId;
 import io.freshet.model.Fence;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.UnavailableException;
@@ -17,13 +12,17 @@ import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Backends;
 import io.freshet.server.routes.WarmUp;
 import io.freshet.server.security.Permission;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** What a node says about itself alone. */
 public final class NodeRoutes {
@@ -31,10 +30,11 @@ public final class NodeRoutes {
   private final WarmUp warmUp;
   private final PrometheusMeterRegistry meters;
   private final Backends backends;
-private final Map<CollectionId, ClusterMeters> gauges = new ConcurrentHashMap<>();
+  private final Map<CollectionId, ClusterMeters> gauges = new ConcurrentHashMap<>();
 
   public NodeRoutes(Backends backends, WarmUp warmUp, PrometheusMeterRegistry meters) {
-    this.backends = backends; backend = backends.first();
+    this.backends = backends;
+    backend = backends.first();
     this.warmUp = warmUp;
     this.meters = meters;
     backends.watchDrops(dropped -> gauges.remove(dropped.collection()));
@@ -52,7 +52,13 @@ private final Map<CollectionId, ClusterMeters> gauges = new ConcurrentHashMap<>(
   }
 
   private CompletableFuture<Reply> metrics(Call call) {
-    return CompletableFuture.allOf(backends.all().stream().map(each -> gauges.computeIfAbsent(each.collection(), _ -> new ClusterMeters(each)).refresh(call.eventLoop())).toArray(CompletableFuture[]::new))
+    return CompletableFuture.allOf(
+            backends.all().stream()
+                .map(each ->
+                    gauges
+                        .computeIfAbsent(each.collection(), _ -> new ClusterMeters(each))
+                        .refresh(call.eventLoop()))
+                .toArray(CompletableFuture[]::new))
         .thenApply(_ ->
             Reply.of(
                 "text/plain; version=0.0.4; charset=utf-8", () -> meters.scrape().getBytes(UTF_8)));
@@ -74,17 +80,19 @@ private final Map<CollectionId, ClusterMeters> gauges = new ConcurrentHashMap<>(
   }
 
   /** A load balancer must go on sending to the others while one collection is restored. */
-private void requireAnyOpen() {
-if (serving().isEmpty() && backends.all().stream().anyMatch(Backend::isClosed)) {
-throw new UnavailableException(Backend.CLOSED);
-}
-}
+  private void requireAnyOpen() {
+    if (serving().isEmpty() && backends.all().stream().anyMatch(Backend::isClosed)) {
+      throw new UnavailableException(Backend.CLOSED);
+    }
+  }
 
-private Optional<Backend> serving() {
-return Stream.concat(Stream.of(backend), backends.all().stream()).filter(each -> each.isConfigured() && !each.isClosed()).findFirst();
-}
+  private Optional<Backend> serving() {
+    return Stream.concat(Stream.of(backend), backends.all().stream())
+        .filter(each -> each.isConfigured() && !each.isClosed())
+        .findFirst();
+  }
 
-/** The node is ready if it has started and can read the cut, which every query needs. */
+  /** The node is ready if it has started and can read the cut, which every query needs. */
   private CompletableFuture<Reply> ready() {
     return require(
         "ready",
