@@ -150,8 +150,8 @@ final class MergedList {
   }
 
   private Comparator<Head> order(List<SeveralSearches.Answer> answers) {
-    if (isSorted) {
-      throw new InvalidInputException("merge.by \"sort\" is not available in this build");
+    if (isSorted && answers.size() > 1) {
+      throw new InvalidInputException("merge.by \"sort\" cannot merge several searches yet");
     }
     return Comparator.comparingInt(Head::rank);
   }
