@@ -99,10 +99,22 @@ final class IndexLinks {
    * Decides which replicas are waited for. Call it before each step.
    *
    * @param cutWaitedNanos how long the cut has stood still with changes waiting
+   * @param loads whether the shard takes a load and nothing else
    */
-  void judge(long front, long cutWaitedNanos) {
+  void judge(long front, long cutWaitedNanos, boolean loads) {
     ClusterMap map = requireNonNull(cluster.map());
-    links.values().forEach(link -> link.judge(map, front, cutWaitedNanos));
+    for (ReplicaLink link : links.values()) {
+      boolean isSpare =
+          loads
+              && serves()
+              && othersThan(link).filter(other -> other.carriesALoad(map)).count()
+                  >= COPIES_BEFORE_RELEASE;
+      link.judge(map, front, cutWaitedNanos, isSpare);
+    }
+  }
+
+  Stream<ReplicaLink> othersThan(ReplicaLink link) {
+    return stream().filter(other -> !other.equals(link));
   }
 
   /** Whether a replica that takes searches will move the cut, given time. */

@@ -1,5 +1,7 @@
 package io.freshet.assembly;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -27,9 +29,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * An assembler's dealings with one search replica. A replica that is in step takes the shared
  * generations. One that is not is brought up on its own, by notices if staging still has them and
- * else by a scan. {@link Straggling} says who waits for it.
+ * else by a scan. {@link Straggling} says who waits for it, and {@link Rest} when a load goes on
+ * without it.
  */
 final class ReplicaLink {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLink.class);
+
   /**
    * Short, since the link stands still until a lost message times out. Large generations get more.
    */
@@ -76,6 +81,7 @@ final class ReplicaLink {
   private final Runnable changed;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private final Straggling straggling;
+  private final Rest rest;
   private @Nullable ReplicaState state;
   private @Nullable Scan scan;
 
@@ -119,6 +125,7 @@ final class ReplicaLink {
     this.publications = publications;
     this.changed = changed;
     this.straggling = new Straggling(env.loop().nanoTime());
+    this.rest = new Rest(env.loop().nanoTime());
     this.pausedUntilNanos = env.loop().nanoTime();
   }
 
@@ -129,6 +136,7 @@ final class ReplicaLink {
   /** Whether it can be sent a generation that starts at {@code front}. */
   boolean follows(long front) {
     return promised >= front
+        && !rest.isOn()
         && inFlight.size() < MAX_IN_FLIGHT
         && bytesInFlight() < MAX_BYTES_IN_FLIGHT;
   }
@@ -148,13 +156,31 @@ final class ReplicaLink {
     return map.isAlive(node) && !hasFailed && scan == null && !takesNothing();
   }
 
+  /** Whether the cut can rely on it, so that another replica may rest. */
+  boolean carriesALoad(ClusterMap map) {
+    return isAtWork(map) && hasAnswered && !straggling.isOut();
+  }
+
   boolean isSilent() {
     return env.rpc().silence(node).compareTo(OVERDUE) > 0;
   }
 
-  /** Brings its {@link #straggling} up to date. */
-  void judge(ClusterMap map, long front, long cutWaitedNanos) {
+  /**
+   * Brings its {@link #straggling} up to date.
+   *
+   * @param isSpare whether the shard takes a load, which two other replicas carry
+   */
+  void judge(ClusterMap map, long front, long cutWaitedNanos, boolean isSpare) {
     long now = env.loop().nanoTime();
+    boolean rested = rest.isOn();
+    boolean holdsAlone =
+        isSpare
+            && straggling.holdsBulkRows()
+            && index.othersThan(this).noneMatch(other -> other.straggling.holdsBulkRows());
+    rest.judge(isSpare, holdsAlone, now);
+    if (!rested && rest.isOn()) {
+      LOG.info("A load goes on without the search replica on {}, which has held it up", node);
+    }
     if (isPrompt(front)) {
       straggling.keptUp(now);
     } else if (isAtWork(map) && (hasAnswered || answersWithin(OVERDUE))) {
@@ -168,9 +194,9 @@ final class ReplicaLink {
     return straggling;
   }
 
-  /** It then names neither its progress nor its run, so it is only probed. */
+  /** It is then only probed. */
   private boolean takesNothing() {
-    return state != null && (state.getOutOfHeap() || !state.getBuilder().isEmpty());
+    return rest.isOn() || (state != null && (state.getOutOfHeap() || !state.getBuilder().isEmpty()));
   }
 
   private boolean answersWithin(Duration time) {
@@ -225,8 +251,21 @@ final class ReplicaLink {
     if (known != null && !takesNothing() && promised < front) {
       catchUp(known, front, pace != null);
     } else if (known == null || now - lastSentNanos > probePeriodNanos(now)) {
-      send(ReplicaMethods.PUBLISH, publications.get().build());
+      send(ReplicaMethods.PUBLISH, probe());
     }
+  }
+
+  private Publication probe() {
+    Publication.Builder probe = publications.get();
+    if (rest.isOn()) {
+      probe.setRestsForBytes(
+          index.othersThan(this).mapToLong(ReplicaLink::heldBytes).max().orElse(0));
+    }
+    return probe.build();
+  }
+
+  private long heldBytes() {
+    return state == null ? 0 : state.getHeldMebibytes() << 20;
   }
 
   private long probePeriodNanos(long now) {
@@ -264,6 +303,8 @@ final class ReplicaLink {
                 pause();
               } else if (running != null) {
                 publishPage(running, reply);
+              } else if (reply.getTooOld() && rest.beginInPlaceOfAScan()) {
+                LOG.info("A load goes on without the search replica on {}, which is far behind", node);
               } else if (reply.getTooOld()
                   || (paced && after == 0 && reply.getThrough() < reply.getAsOf())) {
                 // A build prefers a scan, which gives each item once and is not read on the loop.
@@ -314,7 +355,10 @@ final class ReplicaLink {
   private void publishPiece(Generation.Builder piece) {
     afterPiece = true;
     promised = OUT_OF_STEP;
-    send(ReplicaMethods.PUBLISH_PIECE, publications.get().setGeneration(piece).build());
+    Publication.Builder publication = publications.get().setGeneration(piece);
+    publication.setPeerIsCurrent(
+        index.othersThan(this).anyMatch(other -> !other.views().isEmpty() && other.hasApplied(publication.getCut())));
+    send(ReplicaMethods.PUBLISH_PIECE, publication.build());
   }
 
   private void send(Rpc.Method<Publication, ReplicaState> method, Publication publication) {

@@ -99,6 +99,7 @@ final class ShardAssembler {
   private long wakeAtNanos;
   private Loop.@Nullable Timer wake;
   private boolean hasStraggler;
+  private boolean loads;
   private boolean stopped;
 
   /**
@@ -140,6 +141,7 @@ final class ShardAssembler {
       noticed = notices.getSequence();
       leader = from;
       source.prefer(from);
+      loads = notices.getLoads();
       if (notices.getHurry()) {
         generations.hurry();
       }
@@ -261,7 +263,7 @@ final class ShardAssembler {
 
   private void watchForStragglers() {
     boolean had = hasStraggler;
-    indexes.forEach(index -> index.judge(front, cutWaitedNanos()));
+    indexes.forEach(index -> index.judge(front, cutWaitedNanos(), loads));
     hasStraggler = indexes.stream().anyMatch(IndexLinks::hasStraggler);
     if (had != hasStraggler) {
       tellLeader();

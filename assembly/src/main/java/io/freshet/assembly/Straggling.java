@@ -71,6 +71,10 @@ final class Straggling {
     return standing == Standing.PROMPT || standing == Standing.AWAITED;
   }
 
+  boolean isOut() {
+    return standing == Standing.OUT;
+  }
+
   boolean holdsBulkRows() {
     return standing == Standing.AWAITED || standing == Standing.LET_GO;
   }

@@ -118,6 +118,9 @@ public interface ShardIndex extends AutoCloseable {
     return false;
   }
 
+  /** Has {@link Factory#heldBytes} count at least so much for it, until the next call. */
+  default void reserve(long bytes) {}
+
   /** Its share of {@link Factory#heldBytes}. */
   default long heldBytes() {
     return 0;

@@ -106,6 +106,7 @@ final class ColumnarIndex implements ShardIndex {
   private long changesSinceCheckpoint;
   private long undoBytesAtCheckpoint;
   private long accountedBytes;
+  private long reservedBytes;
 
   /** What its items took of the heap at the last upkeep. */
   private long heapBytes;
@@ -312,8 +313,18 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   private void account(long bytes) {
-    node.heldBytes.addAndGet(bytes - accountedBytes);
+    account(bytes, reservedBytes);
+  }
+
+  private void account(long bytes, long reserved) {
+    node.heldBytes.addAndGet(Math.max(bytes, reserved) - Math.max(accountedBytes, reservedBytes));
     accountedBytes = bytes;
+    reservedBytes = reserved;
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    account(accountedBytes, bytes);
   }
 
   private boolean isCheckpointDue() {
@@ -469,7 +480,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
-    account(0);
+    account(0, 0);
     node.bytesByField.remove(folder);
     node.keeper.keep(folder, List.of());
     IOUtils.close(fields, records, retired, vectors, columns::close);

@@ -347,6 +347,7 @@ final class SearchReplica {
     }
     try {
       ShardIndex open = index != null ? index : openIndex(configuration);
+      open.reserve(publication.getRestsForBytes());
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
       boolean wantsNewView = !publication.hasGeneration() && open.tidy();
@@ -374,6 +375,7 @@ final class SearchReplica {
           .setNewest(progress.newest())
           .addAllViews(views.current())
           .setIncarnation(incarnation)
+          .setHeldMebibytes(open.heldBytes() >> 20)
           .build();
     } catch (RuntimeException | InternalError e) {
       // The JVM reports a failed read of a mapped file as an InternalError.

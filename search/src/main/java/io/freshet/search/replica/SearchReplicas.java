@@ -277,7 +277,7 @@ public final class SearchReplicas implements Views {
           new UnavailableException(env.self() + " has no search replica of shard " + shard));
     }
     Trailing lag = trailingOf(key);
-    boolean aPeerIsCurrent = lag.heardOf(publication.getCut());
+    boolean aPeerIsCurrent = lag.heardOf(publication.getCut()) || publication.getPeerIsCurrent();
     HeadStart headStart = requireNonNull(headStarts.get(key));
     if (headStart.isUnderWay()) {
       return failedFuture(
@@ -313,6 +313,8 @@ public final class SearchReplicas implements Views {
           && replica.equals(replicas.get(key))) {
         loading = loading.withBehind(shard, false);
         report(shard, !lag.isFarBehind());
+      } else if (publication.hasRestsForBytes()) {
+        report(shard, false);
       } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
           || (aPeerIsCurrent
               && publication.getGeneration().getIncarnation() != 0

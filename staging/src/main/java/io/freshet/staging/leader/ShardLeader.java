@@ -69,6 +69,7 @@ public final class ShardLeader {
   private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
+  private final LoadWatch load;
   private final LargeBacklog largeBacklog = new LargeBacklog();
   private final LateCopies lateCopies = new LateCopies();
   private final OldestUnspread oldestUnspread;
@@ -125,6 +126,7 @@ public final class ShardLeader {
     this.admission = new Admission(laneBytes, windows);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
     this.bulkRate = new BulkRate(electedAtNanos);
+    this.load = new LoadWatch(shard.livingRows(), electedAtNanos);
     this.cutProofs =
         new CutProofs(
             env.loop(),
@@ -211,6 +213,9 @@ public final class ShardLeader {
 
   public void released(Released report) {
     long cut = report.getSequence();
+    if (report.getHasStraggler()) {
+      load.heldBack(env.loop().nanoTime());
+    }
     boolean resumesBulk = pacer.noteStraggler(report.getHasStraggler(), env.loop().nanoTime());
     if (report.hasIsIndexing()) {
       windows.heard(report.getIsIndexing());
@@ -460,6 +465,7 @@ public final class ShardLeader {
         write.reply().complete(moved());
         continue;
       }
+      load.took(write.batch(), shard.livingRows(), env.loop().nanoTime());
       largeBacklog.took(write.request(), shard.surplusOfBatch(i), shard.sequence());
       if (write.batch().hasSplit()) {
         // The live writes that it must leave room for are those of the node's other shards.
@@ -540,6 +546,7 @@ public final class ShardLeader {
                 .setShard(number)
                 .setSequence(shard.sequence())
                 .setHurry(hurry)
+                .setLoads(load.isLoading(noticedAtNanos) && crowding.of(number) == Crowding.Searches.FEW)
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

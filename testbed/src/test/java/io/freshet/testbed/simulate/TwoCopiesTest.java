@@ -94,6 +94,40 @@ class TwoCopiesTest {
     assertThat(copiesBehind()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void loadLeavesASlowThirdCopyBehindAndItEndsWithEveryItem(Fault fault) {
+    beginTheLoad();
+    SimulatedNode slow = followers().getLast();
+    cluster.slowIndexDown(slow, Duration.ofMillis(900));
+    world.runFor(Duration.ofSeconds(30));
+    int loadedBefore = loaded;
+    assertTwoCopiesHoldTheCutFor(Duration.ofSeconds(10));
+    assertThat(loaded - loadedBefore).isGreaterThan(1500);
+    assertThat(copiesBehind()).singleElement().asString().contains(slow.id().address());
+
+    cluster.slowIndexDown(slow, Duration.ZERO);
+    fault.strike.accept(this);
+    world.runFor(Duration.ofSeconds(10));
+    simulation.heal();
+    endTheLoad();
+  }
+
+  @Test
+  void liveWriteEndsTheRestOfAThirdCopy() {
+    beginTheLoad();
+    SimulatedNode slow = followers().getLast();
+    cluster.slowIndexDown(slow, Duration.ofMillis(900));
+    world.runFor(Duration.ofSeconds(30));
+    cluster.slowIndexDown(slow, Duration.ZERO);
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(copiesBehind()).hasSize(1);
+
+    origin = Origin.live("edits");
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(copiesBehind()).isEmpty();
+  }
+
   @Test
   void rowsAreServedWithinFiveSecondsOfAFreeze() {
     beginTheLoad();

@@ -1,0 +1,51 @@
+package io.freshet.assembly;
+
+import java.time.Duration;
+
+/**
+ * Lets a load go at the pace of a shard's best two search replicas. A further one <em>rests</em> if
+ * it keeps the load waiting for longer than a copy of the files would take, or if it has fallen so
+ * far behind that it would have to scan. It then gets nothing until the load is over, and starts
+ * from a peer's files. See journal/resting-copies.md.
+ */
+final class Rest {
+  /** Copying an index takes about this part of the time in which it was loaded. */
+  private static final int PART_WORTH_A_COPY = 5;
+
+  /** Longer than a large merge or a compiler holds a replica up. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private boolean isSpare;
+  private boolean isOn;
+  private long judgedAtNanos;
+
+  /** By how much the time for which it has held the load up exceeds its allowed part. */
+  private long excessNanos;
+
+  Rest(long nowNanos) {
+    judgedAtNanos = nowNanos;
+  }
+
+  /**
+   * @param isSpare whether the shard takes a load, which two other replicas carry
+   * @param hasHeld whether bulk rows have waited for it alone since the last call
+   */
+  void judge(boolean isSpare, boolean hasHeld, long nowNanos) {
+    long passed = nowNanos - judgedAtNanos;
+    judgedAtNanos = nowNanos;
+    excessNanos =
+        isSpare ? Math.max(0, excessNanos + (hasHeld ? passed : 0) - passed / PART_WORTH_A_COPY) : 0;
+    this.isSpare = isSpare;
+    isOn = isSpare && (isOn || excessNanos > PATIENCE_NANOS);
+  }
+
+  /** Says whether the replica may rest, which it then does. */
+  boolean beginInPlaceOfAScan() {
+    isOn = isSpare;
+    return isOn;
+  }
+
+  boolean isOn() {
+    return isOn;
+  }
+}
