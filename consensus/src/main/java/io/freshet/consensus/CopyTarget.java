@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.runtime.Loop;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Copies a peer's store into a fresh one, a page at a time and at a bounded rate. A node runs one
  * copy at a time, so that each ends while its leader still has the entries that came since.
+ *
+ * <p>Pages come in the order of their keys, so they are stored as sorted tables that need no
+ * compaction. However slow this disk is, the source keeps the copy for as long as it hears of it.
  */
 final class CopyTarget {
   /** A whole, fsynced store. The receiver must use it or discard it. */
@@ -33,15 +37,26 @@ final class CopyTarget {
   private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
   private static final long BYTES_PER_SECOND = 48 << 20;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A source forgets a copy after 30 s without a request. */
+  private static final Duration BETWEEN_REMINDERS = Duration.ofSeconds(5);
+
+  private static final int SEGMENTS_A_TABLE = 4;
+
+  /** A source that has sent pages, and is still heard from, may be waiting for its disk. */
+  private static final int ATTEMPTS_WHILE_IT_LIVES = 12;
+
   private static final int ATTEMPTS_FOR_A_PAGE = 4;
   private static final Duration REST_AFTER_FAILURE = Duration.ofMillis(300);
 
   private final Environment env;
   private final Stores stores;
   private final Counter copies;
+  private final long tableBytes;
   private @Nullable String copying;
 
-  CopyTarget(Environment env, Stores stores) {
+  CopyTarget(Environment env, Stores stores, Limits limits) {
+    this.tableBytes = SEGMENTS_A_TABLE * limits.segmentBytes();
     this.env = env;
     this.stores = stores;
     this.copies = env.meters().counter("freshet.raft.copies");
@@ -80,6 +95,10 @@ final class CopyTarget {
     env.loop().schedule(REST_AFTER_FAILURE, () -> copying = null);
   }
 
+  private static PageRequest after(ByteString key, PageRequest request) {
+    return request.toBuilder().setFrom(key.concat(ByteString.copyFrom(new byte[1]))).build();
+  }
+
   private final class Transfer {
     private final NodeId source;
     private final Stores.Open store;
@@ -89,6 +108,10 @@ final class CopyTarget {
 
     /** The last page is written while the source reads the next. */
     private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
+
+    // Only the worker touches these.
+    private KeyValueStore.@Nullable Batch table;
+    private long gatheredBytes;
 
     Transfer(
         NodeId source,
@@ -113,19 +136,37 @@ final class CopyTarget {
           env.rpc().call(source, CopySource.PAGE, request, PAGE_TIMEOUT),
           page -> {
             arrived.accept(page);
+            CompletableFuture<Pairs> decoded =
+                written.thenCompose(_ -> stores.worker().call(() -> decode(page)));
+            remindUntil(decoded, request);
             Outcomes.handle(
-                env.loop(),
-                written.thenCompose(_ -> stores.worker().call(() -> decode(page))),
-                pairs -> proceed(request, page, pairs, began),
-                this::abandon);
+                env.loop(), decoded, pairs -> proceed(request, page, pairs, began), this::abandon);
           },
           failure -> {
-            if (attempt == ATTEMPTS_FOR_A_PAGE) {
+            boolean isOnlySlow =
+                !request.getFrom().isEmpty() && env.loop().nanoTime() - began >= PAGE_TIMEOUT.toNanos()
+                    && env.rpc().silence(source).compareTo(PAGE_TIMEOUT) < 0;
+            if (attempt >= (isOnlySlow ? ATTEMPTS_WHILE_IT_LIVES : ATTEMPTS_FOR_A_PAGE)) {
               abandon(failure);
             } else {
               env.loop().schedule(Limits.TICK, () -> fetch(request, attempt + 1));
             }
           });
+    }
+
+    /** Asks for a page now and then, so that the source keeps its snapshot and its log. */
+    private void remindUntil(CompletableFuture<?> done, PageRequest request) {
+      Loop.Timer reminder =
+          env.loop()
+              .schedule(
+                  BETWEEN_REMINDERS,
+                  () -> {
+                    // A request for the first page could begin a copy of a later snapshot.
+PageRequest later = after(request.getFrom(), request);
+var _ = env.rpc().call(source, CopySource.PAGE, later, PAGE_TIMEOUT);
+                    remindUntil(done, request);
+                  });
+      var _ = done.whenComplete((_, _) -> reminder.cancel());
     }
 
     private Pairs decode(Page page) {
@@ -139,29 +180,44 @@ final class CopyTarget {
       }
     }
 
-    private void write(Pairs pairs) {
+    private void write(Page page, Pairs pairs) {
       List<KeyValueStore.Write> batch = new ArrayList<>();
       for (int i = 0; i < pairs.getKeysCount(); i++) {
         batch.add(
             new KeyValueStore.Write(
                 pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray()));
       }
-      store.data().write(batch);
+      gatheredBytes += page.getPairs().size();
+      if (table == null) {
+        table = store.data().newBatchOfNewKeys(page.getLast() ? gatheredBytes : tableBytes);
+      }
+      table.add(batch);
+      if (page.getLast() || gatheredBytes >= tableBytes) {
+        table.write();
+        dropTable();
+      }
+    }
+
+    private void dropTable() {
+      if (table != null) {
+        table.close();
+      }
+      table = null;
+      gatheredBytes = 0;
     }
 
     private void proceed(PageRequest request, Page page, Pairs pairs, long began) {
-      written = stores.worker().run(() -> write(pairs));
+      written = stores.worker().run(() -> write(page, pairs));
       if (page.getLast()) {
         Checkpoint checkpoint = page.getCheckpoint();
+        CompletableFuture<Void> synced = written.thenCompose(_ -> stores.sync(store, checkpoint));
+        remindUntil(synced, request);
         Outcomes.handle(
             env.loop(),
-            written.thenCompose(_ -> stores.sync(store, checkpoint)),
-            _ -> finish(checkpoint),
-            this::abandon);
+            synced, _ -> finish(checkpoint), this::abandon);
         return;
       }
-      ByteString from = pairs.getKeysList().getLast().concat(ByteString.copyFrom(new byte[1]));
-      PageRequest next = request.toBuilder().setFrom(from).build();
+      PageRequest next = after(pairs.getKeysList().getLast(), request);
       long due = began + page.getPairs().size() * 1_000_000_000L / BYTES_PER_SECOND;
       Duration rest = Duration.ofNanos(Math.max(0, due - env.loop().nanoTime()));
       env.loop().schedule(rest, () -> fetch(next, 1));
@@ -184,6 +240,7 @@ final class CopyTarget {
     }
 
     private void abandon(Throwable failure) {
+      stores.worker().run(this::dropTable);
       stores.discard(store);
       giveUp(store.group(), failure);
     }

@@ -51,7 +51,7 @@ record Services(
         check,
         new Links(env, log, check),
         new CopySource(env.loop(), stores, limits),
-        new CopyTarget(env, stores),
+        new CopyTarget(env, stores, limits),
         new DiskWorker(env, "raft-overflow"),
         new HashSet<>());
   }
