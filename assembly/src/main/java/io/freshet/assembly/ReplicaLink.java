@@ -1,7 +1,5 @@
 package io.freshet.assembly;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +23,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An assembler's dealings with one search replica. A replica that is in step takes the shared
@@ -196,7 +196,8 @@ final class ReplicaLink {
 
   /** It is then only probed. */
   private boolean takesNothing() {
-    return rest.isOn() || (state != null && (state.getOutOfHeap() || !state.getBuilder().isEmpty()));
+    return rest.isOn()
+        || (state != null && (state.getOutOfHeap() || !state.getBuilder().isEmpty()));
   }
 
   private boolean answersWithin(Duration time) {
@@ -304,7 +305,8 @@ final class ReplicaLink {
               } else if (running != null) {
                 publishPage(running, reply);
               } else if (reply.getTooOld() && rest.beginInPlaceOfAScan()) {
-                LOG.info("A load goes on without the search replica on {}, which is far behind", node);
+                LOG.info(
+                    "A load goes on without the search replica on {}, which is far behind", node);
               } else if (reply.getTooOld()
                   || (paced && after == 0 && reply.getThrough() < reply.getAsOf())) {
                 // A build prefers a scan, which gives each item once and is not read on the loop.
@@ -357,7 +359,9 @@ final class ReplicaLink {
     promised = OUT_OF_STEP;
     Publication.Builder publication = publications.get().setGeneration(piece);
     publication.setPeerIsCurrent(
-        index.othersThan(this).anyMatch(other -> !other.views().isEmpty() && other.hasApplied(publication.getCut())));
+        index
+            .othersThan(this)
+            .anyMatch(other -> !other.views().isEmpty() && other.hasApplied(publication.getCut())));
     send(ReplicaMethods.PUBLISH_PIECE, publication.build());
   }
 
@@ -379,6 +383,9 @@ final class ReplicaLink {
                 state = reply;
                 hasFailed = failure != null && answeredAtNanos - sent.atNanos() < timeout.toNanos();
                 if (failure == null) {
+                  if (!hasAnswered && reply.getRested()) {
+                    rest.takeOver(answeredAtNanos);
+                  }
                   hasAnswered = true;
                   straggling.reached(reply.getOldest(), answeredAtNanos);
                 }

@@ -15,9 +15,13 @@ final class Rest {
   /** Longer than a large merge or a compiler holds a replica up. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(8).toNanos();
 
+  /** A rest outlasts a change of leader, since a copy that begins in a load is wasted. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+
   private boolean isSpare;
   private boolean isOn;
   private long judgedAtNanos;
+  private long lastsUntilNanos;
 
   /** By how much the time for which it has held the load up exceeds its allowed part. */
   private long excessNanos;
@@ -34,9 +38,18 @@ final class Rest {
     long passed = nowNanos - judgedAtNanos;
     judgedAtNanos = nowNanos;
     excessNanos =
-        isSpare ? Math.max(0, excessNanos + (hasHeld ? passed : 0) - passed / PART_WORTH_A_COPY) : 0;
+        isSpare
+            ? Math.max(0, excessNanos + (hasHeld ? passed : 0) - passed / PART_WORTH_A_COPY)
+            : 0;
     this.isSpare = isSpare;
-    isOn = isSpare && (isOn || excessNanos > PATIENCE_NANOS);
+    lastsUntilNanos = isSpare ? nowNanos + GRACE_NANOS : lastsUntilNanos;
+    isOn = isOn ? lastsUntilNanos - nowNanos > 0 : excessNanos > PATIENCE_NANOS;
+  }
+
+  /** The assembler before this one has let the replica rest. */
+  void takeOver(long nowNanos) {
+    isOn = true;
+    lastsUntilNanos = nowNanos + GRACE_NANOS;
   }
 
   /** Says whether the replica may rest, which it then does. */

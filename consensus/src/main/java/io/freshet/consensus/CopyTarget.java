@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import io.freshet.runtime.Loop;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
@@ -8,6 +7,7 @@ import io.freshet.consensus.wire.PageRequest;
 import io.freshet.consensus.wire.Pairs;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
 import io.micrometer.core.instrument.Counter;
@@ -144,7 +144,8 @@ final class CopyTarget {
           },
           failure -> {
             boolean isOnlySlow =
-                !request.getFrom().isEmpty() && env.loop().nanoTime() - began >= PAGE_TIMEOUT.toNanos()
+                !request.getFrom().isEmpty()
+                    && env.loop().nanoTime() - began >= PAGE_TIMEOUT.toNanos()
                     && env.rpc().silence(source).compareTo(PAGE_TIMEOUT) < 0;
             if (attempt >= (isOnlySlow ? ATTEMPTS_WHILE_IT_LIVES : ATTEMPTS_FOR_A_PAGE)) {
               abandon(failure);
@@ -162,8 +163,8 @@ final class CopyTarget {
                   BETWEEN_REMINDERS,
                   () -> {
                     // A request for the first page could begin a copy of a later snapshot.
-PageRequest later = after(request.getFrom(), request);
-var _ = env.rpc().call(source, CopySource.PAGE, later, PAGE_TIMEOUT);
+                    PageRequest later = after(request.getFrom(), request);
+                    var _ = env.rpc().call(source, CopySource.PAGE, later, PAGE_TIMEOUT);
                     remindUntil(done, request);
                   });
       var _ = done.whenComplete((_, _) -> reminder.cancel());
@@ -212,9 +213,7 @@ var _ = env.rpc().call(source, CopySource.PAGE, later, PAGE_TIMEOUT);
         Checkpoint checkpoint = page.getCheckpoint();
         CompletableFuture<Void> synced = written.thenCompose(_ -> stores.sync(store, checkpoint));
         remindUntil(synced, request);
-        Outcomes.handle(
-            env.loop(),
-            synced, _ -> finish(checkpoint), this::abandon);
+        Outcomes.handle(env.loop(), synced, _ -> finish(checkpoint), this::abandon);
         return;
       }
       PageRequest next = after(pairs.getKeysList().getLast(), request);

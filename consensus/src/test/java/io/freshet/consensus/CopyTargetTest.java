@@ -1,22 +1,22 @@
 package io.freshet.consensus;
 
-import java.util.stream.IntStream;
-import io.freshet.runtime.KeyValueStore;
-import io.freshet.runtime.UnavailableException;
-import io.freshet.runtime.Futures;
-import com.google.common.collect.Comparators;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Page;
 import io.freshet.consensus.wire.PageRequest;
 import io.freshet.consensus.wire.Pairs;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
+import io.freshet.runtime.KeyValueStore;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CopyTargetTest {
@@ -50,12 +50,13 @@ class CopyTargetTest {
                       .build()
                       .toByteString();
               Duration wait = Comparators.max(Duration.ZERO, sourceIsBusyUntil.minus(world.now()));
-              return Futures.delay(source.loop(), wait).thenApply(_ ->
-                  Page.newBuilder()
-                      .setPairs(pairs)
-                      .setChecksum(CopySource.checksum(pairs) + error)
-                      .setLast(page == pages)
-                      .build());
+              return Futures.delay(source.loop(), wait)
+                  .thenApply(_ ->
+                      Page.newBuilder()
+                          .setPairs(pairs)
+                          .setChecksum(CopySource.checksum(pairs) + error)
+                          .setLast(page == pages)
+                          .build());
             });
     PageRequest request = PageRequest.newBuilder().setGroup("g").setCopy(1).build();
     target.start(source.self(), request, () -> true, _ -> {}, copies::add);
@@ -71,8 +72,7 @@ class CopyTargetTest {
 
   @Test
   void copyOutlastsAStallOfItsOwnDisk() {
-    world.schedule(
-        Duration.ofMillis(300), () -> world.node("target").disk().hang());
+    world.schedule(Duration.ofMillis(300), () -> world.node("target").disk().hang());
     world.schedule(Duration.ofSeconds(80), () -> world.node("target").disk().heal());
     copy(60, 0);
 

@@ -71,6 +71,7 @@ final class SearchReplica {
   private ShardIndex.@Nullable CleanCopy cleanCopy;
   private long incarnation;
   private boolean forked;
+  private boolean rests;
 
   /** Until the index that it found on the disk has reached the cut, or needs a scan. */
   private boolean isStarting = true;
@@ -347,7 +348,10 @@ final class SearchReplica {
     }
     try {
       ShardIndex open = index != null ? index : openIndex(configuration);
-      open.reserve(publication.getRestsForBytes());
+      if (publication.hasRestsForBytes() || publication.hasGeneration()) {
+        rests = publication.hasRestsForBytes();
+        open.reserve(publication.getRestsForBytes());
+      }
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
       boolean wantsNewView = !publication.hasGeneration() && open.tidy();
@@ -375,6 +379,7 @@ final class SearchReplica {
           .setNewest(progress.newest())
           .addAllViews(views.current())
           .setIncarnation(incarnation)
+          .setRested(rests)
           .setHeldMebibytes(open.heldBytes() >> 20)
           .build();
     } catch (RuntimeException | InternalError e) {

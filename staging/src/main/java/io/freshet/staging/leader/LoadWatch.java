@@ -6,7 +6,7 @@ import java.time.Duration;
 /** Tells whether a shard is taking a load: bulk rows that add items, and no live writes. */
 final class LoadWatch {
   /** A load is over after so long without a row, and a live write is remembered as long. */
-  private static final long PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private long rows;
   private long loadsUntilNanos;

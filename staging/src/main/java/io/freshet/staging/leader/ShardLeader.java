@@ -546,7 +546,8 @@ public final class ShardLeader {
                 .setShard(number)
                 .setSequence(shard.sequence())
                 .setHurry(hurry)
-                .setLoads(load.isLoading(noticedAtNanos) && crowding.of(number) == Crowding.Searches.FEW)
+                .setLoads(
+                    load.isLoading(noticedAtNanos) && crowding.of(number) == Crowding.Searches.FEW)
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

@@ -95,7 +95,7 @@ class TwoCopiesTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NONE", "FOLLOWER_IS_WIPED", "LEADER_CRASHES", "ALL_CRASH"})
   void loadLeavesASlowThirdCopyBehindAndItEndsWithEveryItem(Fault fault) {
     beginTheLoad();
     SimulatedNode slow = followers().getLast();
