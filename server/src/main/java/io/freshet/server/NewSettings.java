@@ -30,6 +30,16 @@ final class NewSettings {
           new Entry(
               "paths.absent_is_null",
               text -> text.findValues("paths").stream().anyMatch(it -> it.has("absent_is_null"))),
+          new Entry(
+              "geo_point",
+              text ->
+                  text.path("groups")
+                      .valueStream()
+                      .flatMap(group -> group.path("fields").valueStream())
+                      .anyMatch(field ->
+                          (field.isObject() ? field.path("type") : field)
+                              .asString("")
+                              .equals("geo_point"))),
           ofASource("paths/key_pattern"),
           ofASource("database"), //
           ofASource("exact_ids"),

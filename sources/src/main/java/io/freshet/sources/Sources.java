@@ -273,7 +273,7 @@ public final class Sources implements AutoCloseable {
   /** Gives a search back, with the values in its filter spelled as their sources stage them. */
   public CompletableFuture<JsonNode> spellFilter(JsonNode search) {
     Configuration configuration = configuration();
-    return configuration != null && (search.has("filter") || search.has("boost_when"))
+    return configuration != null && FilterSpelling.mayHaveFilters(search)
         ? spell(configuration, spelling -> spelling.ofSearch(search))
         : completedFuture(search);
   }

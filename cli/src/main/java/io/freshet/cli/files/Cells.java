@@ -72,7 +72,7 @@ final class Cells {
       case LONG, DOUBLE -> NODES.numberNode(numbers.read(text, type == FieldType.LONG));
       case BOOLEAN -> ConversionTable.convert(new Document(cell), type);
       case TIMESTAMP -> NODES.stringNode(times.read(text, column).toString());
-      case VECTOR -> ConversionTable.convert(new Scalar(ColumnType.TEXT, text), type);
+      case VECTOR, GEO_POINT -> ConversionTable.convert(new Scalar(ColumnType.TEXT, text), type);
       case JSON, TEXT, KEYWORD -> JsonLinesTable.parseJson(text);
     };
   }

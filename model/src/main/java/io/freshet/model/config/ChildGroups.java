@@ -48,11 +48,13 @@ public final class ChildGroups {
               + (kinds.isEmpty() ? "serve_stale" : kinds.getFirst()));
     }
     for (FieldSpec field : fields) {
-      if (field.type() == FieldType.VECTOR) {
+      if (field.type() == FieldType.VECTOR || field.type() == FieldType.GEO_POINT) {
         throw group
             .get("fields")
             .get(field.name())
-            .error("an item has one vector for each field, so its children cannot fill one");
+            .error(
+                "an item has one %s for each field, so its children cannot fill one"
+                    .formatted(field.type().label()));
       }
     }
   }

@@ -183,7 +183,8 @@ final class Differences {
             .anyMatch(other -> other.derive() != null && other.derive().from().contains(field));
     return group.link() == null
         && !group.many()
-        && Collections.disjoint(types, EnumSet.of(FieldType.VECTOR, FieldType.JSON))
+        && Collections.disjoint(
+            types, EnumSet.of(FieldType.VECTOR, FieldType.JSON, FieldType.GEO_POINT))
         && (!isInput || types.equals(EnumSet.of(FieldType.TEXT, FieldType.KEYWORD)));
   }
 

@@ -11,10 +11,16 @@ public enum FieldType {
   BOOLEAN,
   TIMESTAMP,
   VECTOR,
-  JSON;
+  JSON,
+  GEO_POINT;
 
   /** The name that users see. */
   public String label() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Whether its values are strings of JSON, which are shown as they are. */
+  public boolean isHeldAsJson() {
+    return this == JSON || this == GEO_POINT;
   }
 }

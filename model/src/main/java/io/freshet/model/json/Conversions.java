@@ -158,7 +158,7 @@ public final class Conversions {
     }
     try {
       return switch (field.type()) {
-        case TEXT, JSON -> value.toString();
+        case TEXT, JSON, GEO_POINT -> value.toString();
         case KEYWORD -> value instanceof List<?> ? value : keyword(value.toString());
         case LONG -> value instanceof Long ? value : exact(value).longValueExact();
         case DOUBLE -> value instanceof Double ? value : real(value);

@@ -130,7 +130,7 @@ final class PlainLine {
       case TIMESTAMP ->
           string(ValueReader.MAX_KEYWORD_BYTES) ? ValueReader.timestamp(text(), field) : null;
       case VECTOR -> vector(field);
-      case JSON -> null;
+      case JSON, GEO_POINT -> null;
     };
   }
 

@@ -8,7 +8,6 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldSpec;
-import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -92,7 +91,7 @@ public final class RecordWriter {
     out.writeStartObject();
     for (FieldSpec field : group.fields()) {
       // Text is stored as UTF-8, so it is only escaped.
-      ByteBuffer text = field.type() == FieldType.JSON ? null : values.utf8(field.id());
+      ByteBuffer text = field.type().isHeldAsJson() ? null : values.utf8(field.id());
       Object value = text == null ? values.get(field.id()) : null;
       if (text != null) {
         out.writeName(field.name());
@@ -107,7 +106,7 @@ public final class RecordWriter {
 
   public static void writeValue(JsonGenerator out, FieldSpec field, Object value) {
     switch (value) {
-      case String json when field.type() == FieldType.JSON -> out.writeRawValue(json);
+      case String json when field.type().isHeldAsJson() -> out.writeRawValue(json);
       case String text -> out.writeString(text);
       case Long number -> out.writeNumber(number.longValue());
       case Double number -> out.writeNumber(number.doubleValue());

@@ -1,9 +1,12 @@
 package io.freshet.model.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Floats;
+import io.freshet.model.GeoPoint;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.LocalTimes;
@@ -69,6 +72,7 @@ public final class ValueReader {
       case TIMESTAMP -> timestamp(in, field);
       case VECTOR -> field.precision().round(vector(in, field.dimensions()));
       case JSON -> jsonText(in);
+      case GEO_POINT -> GeoPoint.of(Json.readTree(jsonText(in).getBytes(UTF_8))).toJson();
     };
   }
 

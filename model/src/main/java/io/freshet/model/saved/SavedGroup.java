@@ -3,6 +3,7 @@ package io.freshet.model.saved;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.Fields;
+import io.freshet.model.GeoPoint;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.KnownFields;
 import io.freshet.model.Version;
@@ -93,6 +94,7 @@ record SavedGroup(String name, boolean many, Map<Integer, String> fields) {
   private static boolean fits(FieldSpec field, Object value) {
     return switch (field.type()) {
       case TEXT, JSON -> value instanceof String;
+      case GEO_POINT -> value instanceof String text && GeoPoint.isStored(text);
       case KEYWORD ->
           value instanceof String
               || (value instanceof List<?> list

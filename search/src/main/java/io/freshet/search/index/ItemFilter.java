@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,11 @@ public abstract class ItemFilter {
   public static ItemFilter keywordRange(
       FieldRef field, @Nullable Bound lower, @Nullable Bound upper) {
     return new KeywordFilter(field, new KeywordFilter.Between(lower, upper));
+  }
+
+  /** Items that hold a keyword which an automaton accepts. */
+  public static ItemFilter keywordMatching(FieldRef field, CompiledAutomaton pattern) {
+    return new KeywordFilter(field, new KeywordFilter.Matching(pattern));
   }
 
   /** Whether {@link #keywordRange} would accept an item with this keyword. */

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** Items that hold a wanted keyword: by a bit of their mask, or in the postings of rare values. */
@@ -37,6 +38,20 @@ final class KeywordFilter extends ItemFilter {
           each.accept(holders);
         }
       }
+    }
+  }
+
+  record Matching(CompiledAutomaton pattern) implements Wanted {
+    @Override
+    public boolean includes(String keyword) {
+      BytesRef term = new BytesRef(keyword);
+      return pattern.runAutomaton != null && pattern.runAutomaton.run(term.bytes, 0, term.length);
+    }
+
+    @Override
+    public void walk(Dictionary dictionary, Consumer<Postings> each) {
+      TermCursor terms = dictionary.terms();
+      terms.forEachAccepted(pattern, _ -> each.accept(terms.postings()));
     }
   }
 

@@ -34,7 +34,8 @@ public final class NumberLists {
     return Fields.of(LongStream.of(numbers).mapToObj(NumberLists::keyword).toList()).strings();
   }
 
-  private static String keyword(long number) {
+  /** The keyword under which a list with this number is found. */
+  public static String keyword(long number) {
     return HexFormat.of().toHexDigits(number ^ Long.MIN_VALUE);
   }
 

@@ -206,7 +206,11 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
-      SearchRequest request = sight.read(body, configuration, present.getAsLong()).heldIn(memory);
+      SearchRequest request =
+          sight
+              .read(body, configuration, present.getAsLong())
+              .requireLevel(environment.level().current())
+              .heldIn(memory);
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body)
@@ -247,7 +251,13 @@ public final class QueryCoordinator {
       Ticket ticket = admission.admit(body);
       long now = present.getAsLong();
       SearchGroup group =
-          SearchGroup.parse(body, one -> sight.read(one, configuration, now).heldIn(memory));
+          SearchGroup.parse(
+              body,
+              one ->
+                  sight
+                      .read(one, configuration, now)
+                      .requireLevel(environment.level().current())
+                      .heldIn(memory));
       List<JsonNode> bodies = SearchGroup.bodies(body);
       OpenQuery<List<Answer>> query =
           new OpenQuery<>(

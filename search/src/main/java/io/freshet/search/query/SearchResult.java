@@ -1,20 +1,33 @@
 package io.freshet.search.query;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import io.freshet.model.Cut;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.json.RecordWriter;
+import io.freshet.search.query.aggregate.Summary;
+import io.freshet.search.query.aggregate.SummaryJson;
 import io.freshet.search.query.execute.RecordFetcher;
 import io.freshet.search.query.request.NamedField;
 import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.request.SortKeys;
 import io.freshet.search.query.wire.Explanation;
 import io.freshet.search.query.wire.FetchedItem;
+import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Highlight;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Piece;
+import io.freshet.search.query.wire.RankedItem;
+import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.TallyBucket;
+import java.time.Instant;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -29,6 +42,7 @@ import tools.jackson.core.JsonGenerator;
  * @param laggingShards shards whose cut is far behind, or cannot move for lack of nodes
  * @param provisionalScores whether another node might rank differently at this cut
  * @param suggestion the query in a likelier spelling, if one was asked for and found
+ * @param tallies what the nodes found for the aggregations of the search, not yet merged
  */
 public record SearchResult(
     Configuration configuration,
@@ -41,16 +55,22 @@ public record SearchResult(
     List<Integer> laggingShards,
     boolean provisionalScores,
     @Nullable String suggestion,
-    Profile profile) {
+    Profile profile,
+    Search search,
+    List<TallyBucket> tallies) {
+
+  private static final Piece BETWEEN_FRAGMENTS = Piece.newBuilder().setText("…").build();
 
   /**
    * @param record holds only the fields that the request chose
+   * @param rank its key, if the search asked for sort values
    */
   public record Hit(
       ItemRecord record,
       float score,
       List<Highlight> highlights,
-      @Nullable Explanation explanation) {}
+      @Nullable Explanation explanation,
+      @Nullable RankedItem rank) {}
 
   /**
    * @param exact false if a count may be too low, because some node held too many values to send
@@ -72,7 +92,8 @@ public record SearchResult(
                 RecordFetcher.decode(record),
                 page.getScores(at),
                 record.getHighlightsList(),
-                page.getExplanationsCount() == 0 ? null : page.getExplanations(at));
+                page.getExplanationsCount() == 0 ? null : page.getExplanations(at),
+                page.getRanksCount() == 0 ? null : page.getRanks(at));
           }
 
           @Override
@@ -91,7 +112,9 @@ public record SearchResult(
         page.getLaggingShardsList(),
         page.getProvisionalScores(),
         Strings.emptyToNull(page.getSuggestion()),
-        new Profile(page, request.search().getProfile()));
+        new Profile(page, request.search().getProfile()),
+        request.search(),
+        page.getTalliesList());
   }
 
   /** The same, with further shards that lag. */
@@ -101,14 +124,15 @@ public record SearchResult(
     }
     List<Integer> all =
         Stream.concat(laggingShards.stream(), shards.stream()).distinct().sorted().toList();
-    return with(next, all);
+    return with(next, all, tallies);
   }
 
   public SearchResult withNext(@Nullable String cursor) {
-    return with(cursor, laggingShards);
+    return with(cursor, laggingShards, tallies);
   }
 
-  private SearchResult with(@Nullable String cursor, List<Integer> lagging) {
+  private SearchResult with(
+      @Nullable String cursor, List<Integer> lagging, List<TallyBucket> found) {
     return new SearchResult(
         configuration,
         cut,
@@ -120,7 +144,9 @@ public record SearchResult(
         lagging,
         provisionalScores,
         suggestion,
-        profile);
+        profile,
+        search,
+        found);
   }
 
   /** Writes one element of the reply's array of hits. */
@@ -134,17 +160,43 @@ public record SearchResult(
     writeHidden(out, hit.record());
     out.writeNumberProperty("score", hit.score());
     writeHighlights(out, hit.highlights());
+    if (hit.rank() != null) {
+      writeSortValues(out, hit.rank());
+    }
     if (hit.explanation() != null) {
       new ExplanationJson(out, configuration).write(hit.explanation());
     }
   }
 
-  /** Writes the reply's other properties. */
+  private void writeSortValues(JsonGenerator out, RankedItem rank) {
+    out.writeArrayPropertyStart("sort_values");
+    for (Object value : SortKeys.values(search.getSortList(), rank.getKey())) {
+      out.writePOJO(value instanceof Instant time ? time.toString() : value);
+    }
+    out.writeEndArray();
+  }
+
+  /**
+   * The same, with one tally: the aggregations as they are shown. Making that may take long, so it
+   * is not for the loop.
+   *
+   * @throws InvalidInputException if they have too many buckets
+   */
+  public SearchResult summarized() {
+    return with(next, laggingShards, List.of(Summary.of(search.getAggregationsList(), tallies)));
+  }
+
+  /**
+   * Writes the reply's other properties. A result with aggregations must be {@link #summarized}.
+   */
   public void writeRest(JsonGenerator out) {
     if (total != null) {
       out.writeNumberProperty("total", total);
     }
     writeFacets(out);
+    if (search.getAggregationsCount() > 0) {
+      SummaryJson.write(out, search.getAggregationsList(), Iterables.getOnlyElement(tallies));
+    }
     if (suggestion != null) {
       out.writeStringProperty("suggestion", suggestion);
     }
@@ -164,9 +216,17 @@ public record SearchResult(
       return;
     }
     out.writeObjectPropertyStart("highlights");
-    for (Highlight highlight : highlights) {
-      out.writeArrayPropertyStart(NamedField.of(configuration, highlight.getField()).name());
-      for (Piece piece : highlight.getPiecesList()) {
+    for (Map.Entry<FieldId, Collection<Highlight>> field :
+        Multimaps.index(highlights, Highlight::getField).asMap().entrySet()) {
+      out.writeArrayPropertyStart(NamedField.of(configuration, field.getKey()).name());
+      List<Piece> pieces = new ArrayList<>();
+      for (Highlight fragment : field.getValue()) {
+        if (!pieces.isEmpty()) {
+          pieces.add(BETWEEN_FRAGMENTS);
+        }
+        pieces.addAll(fragment.getPiecesList());
+      }
+      for (Piece piece : pieces) {
         out.writeStartObject();
         out.writeStringProperty("text", piece.getText());
         out.writeBooleanProperty("match", piece.getMatch());

@@ -8,9 +8,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.freshet.model.InvalidInputException;
 import io.freshet.model.Row;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.StepTimes.Step;
+import io.freshet.search.query.aggregate.SecondRound;
 import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.request.Suggestions;
@@ -27,10 +30,13 @@ import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.TallyBucket;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -121,7 +127,7 @@ final class SearchRun {
                     ? completedFuture(first)
                     : deepen(first, new BitSet(), search.getDepth()));
     return times
-        .time(Step.RANK, ranked)
+        .time(Step.RANK, ranked.thenCompose(this::withEnoughBuckets))
         .thenCompose(all -> times.time(Step.FETCH, fetchPage(all)))
         .whenComplete((_, _) -> lease.end());
   }
@@ -153,6 +159,32 @@ final class SearchRun {
         .thenCompose(more -> deepen(rest.plus(more), deep, few));
   }
 
+  /** Asks once more for the aggregations, if the buckets that came do not prove which are first. */
+  private CompletableFuture<Gathered> withEnoughBuckets(Gathered first) {
+    Optional<Search> second =
+        first.missing().isEmpty()
+            ? SecondRound.after(request.search(), talliesOf(first))
+            : Optional.empty();
+    if (second.isEmpty()) {
+      return completedFuture(first);
+    }
+    return scatter(second.get())
+        .askThroughRelays(shards)
+        .handle((more, failure) -> {
+          if (failure == null) {
+            page.addAllTallies(talliesOf(more.whole()));
+          } else if (!(Futures.cause(failure) instanceof InvalidInputException)) {
+            throw new CompletionException(Futures.cause(failure));
+          }
+          // If they were too many for a node, the first ones are shown, as not exact.
+          return first;
+        });
+  }
+
+  private static List<TallyBucket> talliesOf(Gathered answers) {
+    return answers.replies().stream().flatMap(reply -> reply.getTalliesList().stream()).toList();
+  }
+
   private Scatter scatter(Search search) {
     return new Scatter(replicas, attempt, some -> callFor(search, some)).showing(this::reserve);
   }
@@ -166,7 +198,10 @@ final class SearchRun {
   private QueryRequest.Builder callFor(Search search, BitSet some) {
     QueryRequest.Builder call =
         QueryRequest.newBuilder().setMergedDepth(request.search().getDepth()).setLot(lot(attempt));
-    if (request.fetch() != null || search.hasResume() || !search.equals(request.search())) {
+    if (request.fetch() != null
+        || search.hasResume()
+        || search.getAggregationsCount() > 0
+        || !search.equals(request.search())) {
       // Another round may follow, however this one is asked.
       call.setHoldMillis(lease.millisForCall());
     }
@@ -238,6 +273,9 @@ final class SearchRun {
         .setSuggestion(Suggestions.of(request.search().getProofread(), ranked.replies()))
         .setProvisionalScores(isProvisional(ranked));
     ranked.missing().stream().forEach(page::addMissingShards);
+    if (page.getTalliesCount() == 0 && request.search().getAggregationsCount() > 0) {
+      page.addAllTallies(talliesOf(ranked));
+    }
     for (QueryReply reply : ranked.replies()) {
       page.setTotal(page.getTotal() + reply.getTotal())
           .addAllProfiles(reply.getProfilesList())
@@ -260,6 +298,9 @@ final class SearchRun {
                 + " lacks a hit that was ranked at the same cut");
       }
       page.addRecords(record).addScores(hit.getScore());
+      if (request.search().getShowsKeys()) {
+        page.addRanks(hit.toBuilder().clearId());
+      }
       if (request.search().getExplain()) {
         page.addExplanations(hit.getExplanation());
       }

@@ -36,7 +36,11 @@ final class ShardsInPlay {
 
   /** The items that a search without words is limited to, which makes it a read by id; or none. */
   static List<ByteString> namedItems(Search search) {
-    return search.getWords().getWantedCount() == 0 ? requiredIds(search.getFilter()) : List.of();
+    return search.getWords().getWantedCount() == 0
+            && !search.hasQuery()
+            && search.getAggregationsCount() == 0
+        ? requiredIds(search.getFilter())
+        : List.of();
   }
 
   /** Some ids that include every match; none if the filter gives no such bound. */

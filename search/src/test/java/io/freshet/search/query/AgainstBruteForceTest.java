@@ -8,6 +8,7 @@ import com.google.common.collect.Comparators;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
+import io.freshet.search.query.wire.WordCounts;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -352,6 +353,171 @@ class AgainstBruteForceTest {
       }
     }
     assertThat((double) recalled / wanted).isGreaterThanOrEqualTo(leastRecall);
+  }
+
+  @Test
+  void aTreeMatchesAndScoresAsItsBranchesSay() {
+    RandomTrees trees = new RandomTrees(random);
+    int fullPages = 0;
+    for (int i = 0; i < searches; i++) {
+      if (i % 5 == 0) {
+        change(random, 20);
+      }
+      boolean knowsScores = i % 2 == 0;
+      JsonNode tree = trees.tree(1 + i % 3, knowsScores);
+      ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 8).put("count", i % 3 > 0);
+      request.set("query", tree).putArray("fields");
+      BruteTrees meaning = new BruteTrees();
+      List<ItemRecord> expected = visible().filter(item -> meaning.matches(item, tree)).toList();
+
+      JsonNode best = search(request);
+      for (TestCluster.Node node : cluster.nodes) {
+        assertThat(cluster.search(node, request)).as("%s", request).isEqualTo(best);
+      }
+      assertThat(best.path("total").asInt(expected.size()))
+          .as("%s", request)
+          .isEqualTo(expected.size());
+      // A sort has every match scored, and a ranking by score alone skips most.
+      ObjectNode sorted = request.deepCopy().put("limit", 1000);
+      sorted.putArray("sort").add("score").add("counts.rank");
+      List<JsonNode> all = allPages(sorted);
+      assertThat(all.stream().map(hit -> hit.get("id").asString()).sorted().toList())
+          .as("%s", request)
+          .isEqualTo(ids(expected).stream().sorted().toList());
+      List<JsonNode> scores = new ArrayList<>(best.findValues("score"));
+      if (best.has("next")) {
+        scores.addAll(
+            search(request.deepCopy().set("after", best.get("next"))).findValues("score"));
+      }
+      assertThat(scores)
+          .as("%s", request)
+          .isEqualTo(all.stream().limit(16).map(hit -> hit.get("score")).toList());
+      if (knowsScores && !all.isEmpty()) {
+        checkScores(
+            tree, meaning.by(tableAfterAnyWords()), all.subList(0, Math.min(50, all.size())));
+      }
+      fullPages += all.size() > 8 ? 1 : 0;
+    }
+    assertThat(fullPages).isGreaterThan(searches / 3);
+  }
+
+  private WordCounts tableAfterAnyWords() {
+    return cluster.tableOf(search(TestCluster.json("{'q':'ab'}")));
+  }
+
+  /** A tree that scores nothing gives every item 1. */
+  private static void checkScores(JsonNode tree, BruteTrees meaning, List<JsonNode> hits) {
+    boolean areAllOne = hits.stream().allMatch(hit -> hit.get("score").asDouble() == 1);
+    for (JsonNode hit : hits) {
+      double expected = meaning.score(recordOf(hit), tree);
+      assertThat(hit.get("score").asDouble())
+          .as("%s", tree)
+          .isCloseTo(expected == 0 && areAllOne ? 1 : expected, withinPercentage(1e-3));
+    }
+  }
+
+  private List<JsonNode> allPages(ObjectNode request) {
+    List<JsonNode> hits = new ArrayList<>();
+    for (JsonNode page = search(request);
+        ;
+        page = search(request.deepCopy().set("after", page.get("next")))) {
+      page.get("hits").forEach(hits::add);
+      if (!page.has("next")) {
+        return hits;
+      }
+    }
+  }
+
+  private static Stream<ItemRecord> visible() {
+    return cluster.records.values().stream()
+        .filter(item -> item.visibility() == ItemRecord.Visibility.VISIBLE);
+  }
+
+  @Test
+  void aggregationsCoverEveryMatchThroughEveryNode() {
+    RandomTrees trees = new RandomTrees(random);
+    for (int i = 0; i < searches / 2; i++) {
+      if (i % 5 == 0) {
+        change(random, 20);
+      }
+      JsonNode tree = trees.tree(i % 2, false);
+      JsonNode afterwards = trees.filter();
+      ObjectNode asked = trees.aggregations(3);
+      ObjectNode request = Json.MAPPER.createObjectNode().put("limit", i % 3).put("count", true);
+      request
+          .set("query", tree)
+          .set("post_filter", afterwards)
+          .set("aggregations", asked.deepCopy());
+      BruteTrees meaning = new BruteTrees();
+      List<ItemRecord> matches = visible().filter(item -> meaning.matches(item, tree)).toList();
+      ObjectNode expected = (ObjectNode) BruteAggregations.of(asked, matches);
+      if (i % 4 == 0) {
+        ObjectNode ofAll = Json.MAPPER.createObjectNode();
+        ofAll
+            .putObject("all")
+            .put("ignore_query", true)
+            .set("aggregations", asked)
+            .putObject("filters")
+            .putObject("all");
+        request.withObjectProperty("aggregations").setAll(ofAll);
+        expected.setAll((ObjectNode) BruteAggregations.of(ofAll, visible().toList()));
+      }
+
+      for (TestCluster.Node node : cluster.nodes) {
+        JsonNode reply = cluster.search(node, request);
+        assertThat(reply.get("aggregations")).as("%s", request).isEqualTo(expected);
+        assertThat(reply.get("total").asLong())
+            .isEqualTo(
+                matches.stream().filter(item -> BruteForce.passes(item, afterwards)).count());
+      }
+    }
+  }
+
+  @Test
+  void sortValuesGiveTheOrderAndLeadToTheNextPage() {
+    RandomTrees trees = new RandomTrees(random);
+    for (int i = 0; i < searches / 3; i++) {
+      JsonNode key = trees.sortKey();
+      JsonNode filter = trees.filter();
+      ObjectNode request = Json.MAPPER.createObjectNode().put("limit", 20).put("sort_values", true);
+      request.putObject("query").set("filter", filter);
+      request.putArray("sort").add(key);
+      Comparator<Object> rising = BruteForce::compare;
+      Comparator<Object> direction =
+          key.get("order").asString().equals("asc") ? rising : rising.reversed();
+      Comparator<Object> order =
+          key.has("missing") ? Comparator.nullsFirst(direction) : Comparator.nullsLast(direction);
+      List<Object> expected =
+          visible()
+              .filter(item -> BruteForce.passes(item, filter))
+              .map(item -> BruteTrees.sortValue(item, key))
+              .sorted(order)
+              .toList();
+
+      JsonNode first = search(request);
+      checkSortValues(request, first, expected);
+      if (first.has("next") && !key.has("from")) {
+        JsonNode second = search(request.set("after", first.at("/hits/19/sort_values")));
+        checkSortValues(
+            request,
+            second,
+            expected.stream().filter(value -> order.compare(value, expected.get(19)) > 0).toList());
+      }
+    }
+  }
+
+  private static void checkSortValues(JsonNode request, JsonNode reply, List<Object> expected) {
+    assertThat(reply.get("hits")).as("%s", request).hasSize(Math.min(20, expected.size()));
+    for (int i = 0; i < reply.get("hits").size(); i++) {
+      JsonNode shown = reply.get("hits").get(i).at("/sort_values/0");
+      if (expected.get(i) instanceof Double number) {
+        assertThat(shown.asDouble())
+            .as("%s", request)
+            .isCloseTo(number, within(request.at("/sort/0").has("from") ? 1.0 : 0));
+      } else {
+        assertThat(shown.stringValue(null)).as("%s", request).isEqualTo(expected.get(i));
+      }
+    }
   }
 
   private JsonNode search(JsonNode request) {

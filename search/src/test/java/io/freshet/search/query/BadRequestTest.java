@@ -111,7 +111,10 @@ class BadRequestTest {
     assertRefused(
         "{'filter':" + "{'not':".repeat(20) + "{}" + "}".repeat(21), "nested at most 8 deep");
     assertRefused(
-        "{'filter':{'counts.views':[" + "1,".repeat(300) + "1]}}", "at most 256 conditions");
+        "{'filter':{'tags.tags':{'all':[" + "'a',".repeat(300) + "'a']}}}",
+        "at most 256 conditions");
+    assertRefused(
+        "{'filter':{'counts.views':[" + "1,".repeat(10_000) + "1]}}", "at most 10000 entries");
     assertRefused("{'filter':{'id':[" + "'a',".repeat(10_000) + "'a']}}", "at most 10000 entries");
     assertRefused("{'rerank':{'score':'" + "1+".repeat(1024) + "1'}}", "at most 2048 characters");
     for (String step : List.of("(", "-", "2^", "ln(")) {

@@ -99,13 +99,14 @@ final class BruteForce {
     return order.thenComparing(ItemRecord::id);
   }
 
-  private static boolean passes(ItemRecord item, JsonNode filter) {
+  static boolean passes(ItemRecord item, JsonNode filter) {
     return filter.properties().stream()
         .allMatch(member -> {
           JsonNode given = member.getValue();
           return switch (member.getKey()) {
             case "any" -> given.valueStream().anyMatch(part -> passes(item, part));
             case "not" -> !passes(item, given);
+            case "query" -> new BruteTrees().matches(item, given);
             case "id" -> holds(List.of(item.id().toString()), given);
             default -> holds(values(item, member.getKey()), given);
           };
@@ -120,6 +121,16 @@ final class BruteForce {
       return values.stream().anyMatch(value -> against(value, condition) == 0);
     }
     return switch (condition.propertyNames().iterator().next()) {
+      case "pattern" ->
+          values.stream()
+              .map(String.class::cast)
+              .anyMatch(BruteTrees.fitting(condition.get("pattern")));
+      case "within" ->
+          values.stream()
+              .anyMatch(at ->
+                  BruteTrees.meters(at, condition.at("/within/of"))
+                      <= condition.at("/within/meters").asDouble());
+      case "box" -> values.stream().anyMatch(at -> BruteTrees.isInBox(at, condition.get("box")));
       case "in" -> holds(values, condition.get("in"));
       case "all" -> condition.get("all").valueStream().allMatch(each -> holds(values, each));
       case "not" -> !holds(values, condition.get("not"));

@@ -252,7 +252,8 @@ final class BruteWords {
         whole = Math.max(whole, weights.get(field));
       }
     }
-    score += 2 * whole * typed.stream().mapToDouble(this::rarity).sum();
+    score +=
+        (request.has("is_leaf") ? 0 : 2) * whole * typed.stream().mapToDouble(this::rarity).sum();
     return isBest() ? score * size(met()) / size(wanted.values().stream()) : score;
   }
 

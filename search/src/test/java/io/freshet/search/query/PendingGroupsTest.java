@@ -70,17 +70,46 @@ class PendingGroupsTest {
         "'filter':{'not':{'any':[{'tags.tags':'DE'},{'catalog.category':'food'}]}}",
         "'filter':{'any':[{'not':{'tags.tags':'DE'}},{'catalog.category':'food'}]}",
         "'filter':{'any':[{'tags.tags':'DE'},{'tags.tags':{'not':'DE'}}]}",
+        "'query':{'none':{'words':'knife'}}",
+        "'query':{'none':{'phrase':'a knife','slop':2,'in':'tags.caption'}}",
+        "'query':{'any':{'none':{'pattern':'kn*','in':'tags.caption'}}}",
+        "'query':{'none':{'best':[{'filter':{'counts.live':true}}]}}",
+        "'filter':{'not':{'query':{'words':'knife'}}}",
+        "'filter':{'tags.tags':{'not':{'prefix':'D'}}}",
+        "'filter':{'tags.caption':{'exists':false}}",
+        "'query':{'none':{'filter':{'counts.views':[11,12,13,14,15,16,17,18,19]}}}",
+        "'filter':{'counts.place':{'not':{'within':{'meters':5,'of':{'lat':1,'lon':2}}}}}",
         "'without':'knife'"
       })
   void noConditionOnAPendingGroupHolds(String condition) {
     // Often enough for the filter to become a bit set.
     for (int use = 0; use < 5; use++) {
       assertThat(ids(cluster.search("{" + condition + "}"))).containsExactly("known");
-      assertThat(cluster.search("{'q':'kite','count':true," + condition + "}").get("total").asInt())
+      assertThat(
+              cluster
+                  .search(
+                      "{"
+                          + (condition.startsWith("'query'") ? "" : "'q':'kite',")
+                          + "'count':true,"
+                          + condition
+                          + "}")
+                  .get("total")
+                  .asInt())
           .isOne();
     }
     cluster.commit(List.of(cluster.record("waiting", VALUES)));
     assertThat(ids(cluster.search("{" + condition + "}"))).hasSize(2);
+  }
+
+  @Test
+  void anAggregationDoesNotTakeAPendingValueForAMissingOne() {
+    JsonNode reply =
+        cluster.search(
+            "{'aggregations':{'views':{'stats':'counts.views','missing':1},'live':{'values':'counts.live','missing':false}}}");
+
+    assertThat(reply.at("/aggregations/views/sum").asInt()).isEqualTo(7);
+    assertThat(reply.at("/aggregations/live/buckets"))
+        .isEqualTo(TestCluster.json("[{'key':false,'count':1}]"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.model.GeoPoint;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.json.Json;
@@ -82,6 +83,12 @@ final class RandomSearches {
     values.put("counts.rank", (long) Objects.hash(values.get("catalog.body"), id) % 100_000);
     values.put("embedding.vector", vector());
     values.keySet().removeIf(_ -> random.nextInt(8) == 0);
+    if (values.get("counts.rank") instanceof Long rank) {
+      values.put(
+          "counts.place",
+          new GeoPoint(Math.floorMod(rank, 179) - 89.25, Math.floorMod(rank, 359) - 179.25)
+              .toJson());
+    }
     for (String field :
         hasLongTexts ? List.of("catalog.body", "story.english") : List.<String>of()) {
       if (held != null && !oneIn(5)) {
@@ -234,7 +241,7 @@ final class RandomSearches {
     return "item" + random.nextInt(items);
   }
 
-  private String words(int count) {
+  String words(int count) {
     return Stream.generate(
             () -> vocabulary.get((int) Math.pow(vocabulary.size(), random.nextDouble()) - 1))
         .map(word -> oneIn(4) ? word + pick(ENDINGS) : word)

@@ -72,7 +72,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 at: timestamp
                 note: {type: keyword, index: false}
             counts:
-              fields: {views: long, quality: double, live: boolean, rank: long}
+              fields: {views: long, quality: double, live: boolean, rank: long, place: geo_point}
             tags:
               fields: {tags: keyword, caption: text}
             embedding:
@@ -443,7 +443,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
         Json.render(out -> {
           out.writeStartObject().writeArrayPropertyStart("hits");
           result.hits().forEach(hit -> result.writeHit(out, hit));
-          result.writeRest(out.writeEndArray());
+          result.summarized().writeRest(out.writeEndArray());
           out.writeEndObject();
         }));
   }

@@ -2,6 +2,7 @@ package io.freshet.server.warm;
 
 import com.google.common.collect.Iterables;
 import io.freshet.model.Fields;
+import io.freshet.model.GeoPoint;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.GroupSpec;
 import java.time.Instant;
@@ -49,6 +50,7 @@ final class MadeUpValues {
       case DOUBLE -> random.nextDouble();
       case BOOLEAN -> random.nextBoolean();
       case TIMESTAMP -> Instant.ofEpochSecond(random.nextInt(Integer.MAX_VALUE));
+      case GEO_POINT -> new GeoPoint(random.nextInt(-90, 90), random.nextInt(-180, 180)).toJson();
       case JSON -> "{\"n\":" + random.nextInt(100) + "}";
       case VECTOR -> {
         float[] vector = new float[field.dimensions() == 0 ? USUAL_DIMENSIONS : field.dimensions()];

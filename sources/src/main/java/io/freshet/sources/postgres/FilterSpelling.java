@@ -28,6 +28,10 @@ public record FilterSpelling(
     Configuration configuration,
     @Nullable Map<String, FoldedFields.Recorded> records,
     boolean isCurrent) {
+  private static final List<String> WITH_FILTERS =
+      List.of("filter", "boost_when", "query", "post_filter");
+  private static final String AGGREGATIONS = "aggregations";
+
   private enum Staged {
     AS_WRITTEN,
     /** As far as this gateway knows. */
@@ -44,9 +48,21 @@ public record FilterSpelling(
    * @throws UnavailableException if a spelling matters, and is not known
    */
   public JsonNode ofSearch(JsonNode search) {
-    spell(search.path("filter"), false, false);
-    spell(search.path("boost_when"), false, false);
+    WITH_FILTERS.forEach(key -> spell(search.path(key), false, false));
+    spellInAggregations(search);
     return search;
+  }
+
+  public static boolean mayHaveFilters(JsonNode search) {
+    return search.has(AGGREGATIONS) || WITH_FILTERS.stream().anyMatch(search::has);
+  }
+
+  /** The names of aggregations and of their buckets are the user's, and may look like fields. */
+  private void spellInAggregations(JsonNode outer) {
+    for (JsonNode aggregation : outer.path(AGGREGATIONS)) {
+      aggregation.path("filters").forEach(filter -> spell(filter, false, false));
+      spellInAggregations(aggregation);
+    }
   }
 
   /** The same for a key's filter. */
@@ -105,7 +121,7 @@ public record FilterSpelling(
       FieldSpec field =
           group == null ? null : group.field(key.substring(group.name().length() + 1));
       if (group == null || field == null) {
-        spell(object.get(key), isOfKey, isNegated != key.equals("not"));
+        spell(object.get(key), isOfKey, isNegated != (key.equals("not") || key.equals("none")));
       } else if (field.type() == FieldType.KEYWORD && staged(group, key) != Staged.AS_WRITTEN) {
         Keyword keyword =
             new Keyword(
@@ -145,6 +161,7 @@ public record FilterSpelling(
                           valuesOf(operand).stream()
                               .map(value -> oneOf(value, isNegated))
                               .toList());
+              case "regex" -> operand;
               default -> bound(operand);
             });
       }

@@ -69,7 +69,7 @@ final class Respellings {
                 : sent instanceof String json
                     && (held.equals(ValueReader.read(tree(json), field))
                         || held.equals(ValueReader.read(ConversionTable.tryJson(json), field)));
-        case LONG, DOUBLE, BOOLEAN, TIMESTAMP, VECTOR -> false;
+        case LONG, DOUBLE, BOOLEAN, TIMESTAMP, VECTOR, GEO_POINT -> false;
       };
     } catch (InvalidInputException notJson) {
       return false;

@@ -75,6 +75,7 @@ public final class ConversionTable {
     return switch (field) {
       case TEXT, KEYWORD -> NODES.stringNode(words);
       case JSON -> asJson(type, words);
+      case GEO_POINT -> text.isBlank() ? null : json(text);
       case LONG, DOUBLE -> text.isBlank() ? null : number(type, text.strip(), field);
       case BOOLEAN -> text.isBlank() ? null : NODES.booleanNode(Literals.flag(text.strip()));
       case TIMESTAMP -> text.isBlank() ? null : time(type, text.strip());
@@ -88,7 +89,8 @@ public final class ConversionTable {
       case KEYWORD ->
           (text.startsWith("[") || text.startsWith("\"")) && !tryJson(text).isMissingNode();
       case JSON -> !tryJson(text).isMissingNode();
-      case LONG, DOUBLE, BOOLEAN, TIMESTAMP, VECTOR -> text.equals("null") || text.startsWith("\"");
+      case LONG, DOUBLE, BOOLEAN, TIMESTAMP, VECTOR, GEO_POINT ->
+          text.equals("null") || text.startsWith("\"");
     };
   }
 
@@ -160,7 +162,7 @@ public final class ConversionTable {
               TextLists.join(keywords(items).valueStream().map(JsonNode::asString).toList()));
       case VECTOR -> vector(each(items, FieldType.DOUBLE));
       case JSON -> each(items, field);
-      case LONG, DOUBLE, BOOLEAN, TIMESTAMP ->
+      case LONG, DOUBLE, BOOLEAN, TIMESTAMP, GEO_POINT ->
           throw new InvalidInputException("expected a " + field.label() + ", but found an array");
     };
   }
@@ -208,6 +210,7 @@ public final class ConversionTable {
       case BOOLEAN -> json.isBoolean();
       case VECTOR -> json.path(0).isNumber();
       case JSON -> true;
+      case GEO_POINT -> json.isObject();
     };
   }
 

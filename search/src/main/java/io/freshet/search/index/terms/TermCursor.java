@@ -1,9 +1,15 @@
 package io.freshet.search.index.terms;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** Walks terms in the order of their bytes. To Lucene's automata it is a list of terms alone. */
@@ -24,6 +30,21 @@ public abstract class TermCursor extends BaseTermsEnum {
 
   @Override
   public abstract int docFreq();
+
+  /** Gives each term that an automaton accepts, while it stands at that term. */
+  public final void forEachAccepted(CompiledAutomaton automaton, Consumer<BytesRef> each) {
+    if (automaton.type == CompiledAutomaton.AUTOMATON_TYPE.NONE) {
+      return;
+    }
+    try {
+      TermsEnum accepted = new AutomatonTermsEnum(this, automaton);
+      for (BytesRef term = accepted.next(); term != null; term = accepted.next()) {
+        each.accept(term);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Has {@link #next} give the first term that is not below this key. */
   abstract void moveBefore(long[] key);

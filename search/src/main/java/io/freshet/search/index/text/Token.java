@@ -30,6 +30,11 @@ public record Token(String term, TermKind kind, int position, int start, int end
     return tokens;
   }
 
+  /** Any text without what does not tell words apart, such as case and accents. */
+  public static String folded(String text) {
+    return Folding.fold(text);
+  }
+
   public List<String> stems(String language) {
     return Stemmer.of(Language.valueOf(language)).stems(spelling);
   }

@@ -11,11 +11,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a search asks of items, combined as each of its rankings and counts needs it. */
 final class Conditions {
   final FilterConditions filters;
   final Condition pinned;
+
+  /** Null if the search has no tree. */
+  final QueryTree.@Nullable Node tree;
+
+  private final Condition ofTree;
+  private final @Nullable Condition postFilter;
   private final ShardSet shards;
   private final WordQuery words;
 
@@ -28,12 +35,24 @@ final class Conditions {
   Conditions(Search search, ShardSet shards, WordQuery words) {
     this.shards = shards;
     this.words = words;
-    filters = new FilterConditions(search.getDependentsList(), shards.deadline());
+    filters = new FilterConditions(search, shards, words.cache);
     words.scope = filters.of(search.getFilter());
     restrictions.add(words.scope);
     if (search.getWords().getUnwantedCount() > 0) {
       restrictions.add(segment -> DocSets.not(words.in(segment).unwanted()));
       restrictions.add(filters.knownText(search.getWords()));
+    }
+    QueryTree.Node root = search.hasQuery() ? filters.scoring(search.getQuery()) : null;
+    tree = root;
+    Condition matching = segment -> root == null ? DocSets.EVERY : root.in(segment).docs();
+    int passes =
+        (search.getDepth() > 0 ? 1 : 0)
+            + (search.getCount() ? 1 : 0)
+            + search.getAggregationsCount();
+    ofTree = root != null && passes > 1 ? new KeptMatches(allowed(matching), shards) : matching;
+    postFilter = search.hasPostFilter() ? filters.of(search.getPostFilter()) : null;
+    if (postFilter != null) {
+      restrictions.add(postFilter);
     }
     for (Facet facet : search.getFacetsList()) {
       if (facet.hasOwn()) {
@@ -50,9 +69,9 @@ final class Conditions {
                     .build());
   }
 
-  /** The docs that have the words. */
+  /** The docs that have the words, or match the tree. */
   DocSet wanted(Segment segment) {
-    return words.wanted.isEmpty() ? DocSets.EVERY : words.in(segment).wanted();
+    return words.wanted.isEmpty() ? ofTree.in(segment) : words.in(segment).wanted();
   }
 
   /** The items that meet these, and that the search may show. */
@@ -71,6 +90,18 @@ final class Conditions {
     List<Condition> all = restricted(conditions);
     all.remove(own.get(facet));
     return new Matcher(all, shards);
+  }
+
+  /** As {@link #allowed}, but without the filter that aggregations ignore. */
+  Matcher aggregated(Condition... conditions) {
+    List<Condition> all = restricted(conditions);
+    all.remove(postFilter);
+    return new Matcher(all, shards);
+  }
+
+  /** The docs that the search's pages would list, but for its filters. */
+  DocSet wantedOrPinned(Segment segment) {
+    return DocSets.any(List.of(wanted(segment), pinned.in(segment)));
   }
 
   private List<Condition> restricted(Condition... conditions) {

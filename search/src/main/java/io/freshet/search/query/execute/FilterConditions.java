@@ -1,13 +1,20 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
+import io.freshet.search.index.NumberLists;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.Layout;
+import io.freshet.search.query.tree.Earth;
+import io.freshet.search.query.tree.PassingNumbers;
+import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.DependentGroup;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
@@ -15,15 +22,24 @@ import io.freshet.search.query.wire.Filters;
 import io.freshet.search.query.wire.KeywordBound;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
+import io.freshet.search.query.wire.NumberSet;
+import io.freshet.search.query.wire.Query;
+import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SomeChild;
+import io.freshet.search.query.wire.TextPattern;
 import io.freshet.search.query.wire.Words;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 
 /**
  * Turns a filter into a condition.
@@ -44,6 +60,8 @@ final class FilterConditions {
 
   private final List<DependentGroup> dependents;
   private final Deadline deadline;
+  private final SegmentCache cache;
+  private final Supplier<QueryTree> trees;
 
   /** By group, the items that wait for it. */
   private final Map<Integer, Condition> pending = new HashMap<>();
@@ -51,9 +69,15 @@ final class FilterConditions {
   /** While set, filters are put only to a few named items, which is not worth testing all for. */
   private boolean isBesideIds;
 
-  FilterConditions(List<DependentGroup> dependents, Deadline deadline) {
-    this.dependents = dependents;
-    this.deadline = deadline;
+  FilterConditions(Search search, ShardSet shards, SegmentCache cache) {
+    this.dependents = search.getDependentsList();
+    this.deadline = shards.deadline();
+    this.cache = cache;
+    trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
+  }
+
+  QueryTree.Node scoring(Query query) {
+    return trees.get().of(query, Holds.SURELY);
   }
 
   Condition of(Filter filter) {
@@ -62,12 +86,16 @@ final class FilterConditions {
 
   /** Rules out the items whose pending text may have an unwanted word. */
   Condition knownText(Words words) {
-    Set<Condition> unknown = new LinkedHashSet<>();
-    words.getFieldsList().forEach(text -> unknown.add(pending(text.getField())));
-    return not(any(unknown));
+    return not(unknownText(words));
   }
 
-  private Condition of(Filter filter, Holds holds) {
+  Condition unknownText(Words words) {
+    Set<Condition> unknown = new LinkedHashSet<>();
+    words.getFieldsList().forEach(text -> unknown.add(pending(text.getField())));
+    return any(unknown);
+  }
+
+  Condition of(Filter filter, Holds holds) {
     return switch (filter.getKindCase()) {
       case KIND_NOT_SET, ALL -> {
         List<Condition> parts = new ArrayList<>();
@@ -79,7 +107,20 @@ final class FilterConditions {
         yield segment -> DocSets.all(Lists.transform(parts, part -> part.in(segment)));
       }
       case NOT -> not(of(filter.getNot(), holds.underNegation()));
-      case ANY, NUMBERS, KEYWORDS, KEYWORD_RANGE, IDS, SOME_CHILD -> {
+      case QUERY -> {
+        QueryTree.Node tree = trees.get().of(filter.getQuery(), holds);
+        yield segment -> tree.in(segment).docs();
+      }
+      case ANY,
+          NUMBERS,
+          KEYWORDS,
+          KEYWORD_RANGE,
+          IDS,
+          SOME_CHILD,
+          KEYWORD_PATTERN,
+          NUMBER_SET,
+          HAS_TEXT,
+          AREA -> {
         Set<Condition> ways = new LinkedHashSet<>();
         addWays(filter, holds, ways);
         yield any(ways);
@@ -90,7 +131,7 @@ final class FilterConditions {
   /** The filter holds wherever one of its ways does. */
   private void addWays(Filter filter, Holds holds, Set<Condition> ways) {
     switch (filter.getKindCase()) {
-      case KIND_NOT_SET, ALL, NOT -> ways.add(of(filter, holds));
+      case KIND_NOT_SET, ALL, NOT, QUERY -> ways.add(of(filter, holds));
       case ANY -> filter.getAny().getFiltersList().forEach(part -> addWays(part, holds, ways));
       case SOME_CHILD -> {
         ways.add(someChild(filter.getSomeChild()));
@@ -124,6 +165,28 @@ final class FilterConditions {
               field -> ItemFilter.keywordIn(field, filter.getKeywords().getValuesList()),
               holds,
               ways);
+      case KEYWORD_PATTERN -> {
+        TextPattern pattern = filter.getKeywordPattern().getPattern();
+        CompiledAutomaton compiled =
+            cache.answer(pattern, () -> Patterns.compile(pattern), CompiledAutomaton::ramBytesUsed);
+        addField(
+            filter.getKeywordPattern().getField(),
+            field -> ItemFilter.keywordMatching(field, compiled),
+            holds,
+            ways);
+      }
+      case NUMBER_SET -> {
+        ways.add(numberSet(filter.getNumberSet()));
+        addPending(filter.getNumberSet().getField(), holds, ways);
+      }
+      case HAS_TEXT -> {
+        ways.add(hasText(filter.getHasText()));
+        addPending(filter.getHasText(), holds, ways);
+      }
+      case AREA -> {
+        ways.add(numbers(filter.getArea().getField(), Earth.within(filter.getArea())));
+        addPending(filter.getArea().getField(), holds, ways);
+      }
       case KEYWORD_RANGE -> {
         KeywordRange range = filter.getKeywordRange();
         addField(
@@ -137,6 +200,32 @@ final class FilterConditions {
             ways);
       }
     }
+  }
+
+  private Condition numberSet(NumberSet set) {
+    FieldRef field = Segment.ref(set.getField());
+    long[] values = Longs.toArray(set.getValuesList());
+    Condition single = numbers(set.getField(), number -> Arrays.binarySearch(values, number) >= 0);
+    Condition listed =
+        passing(
+            ItemFilter.keywordIn(
+                field, Lists.transform(set.getValuesList(), NumberLists::keyword)));
+    return segment -> (segment.view().storedKeywords(field) == null ? single : listed).in(segment);
+  }
+
+  private static Condition numbers(FieldId field, LongPredicate test) {
+    return segment ->
+        new PassingNumbers(segment.view().numbers(Segment.ref(field)), segment.contents(), test);
+  }
+
+  private static Condition hasText(FieldId field) {
+    int key = Layout.key(field.getGroup(), field.getField());
+    return segment -> {
+      Layout layout = new Layout(segment.contents().dictionary());
+      return DocSets.passing(doc ->
+          IntStream.range(0, layout.at(doc).fields())
+              .anyMatch(place -> layout.field(place) == key));
+    };
   }
 
   /** The index finds the items whose lists have the values. Their records say which child has. */

@@ -90,9 +90,10 @@ final class FrequentKeywords {
     holds.accept(bytes);
   }
 
-  FacetCounts result() {
+  FacetCounts result(long total) {
     trim();
-    FacetCounts.Builder result = FacetCounts.newBuilder().setTruncated(kept.size() > depth);
+    FacetCounts.Builder result =
+        FacetCounts.newBuilder().setTotal(total).setTruncated(kept.size() > depth);
     for (Keyword keyword : kept.subList(0, Math.min(depth, kept.size()))) {
       result.addKeywords(keyword.text).addCounts(keyword.count);
     }

@@ -49,7 +49,7 @@ final class Highlighter {
       if (group != null && group.get(field.getField()) instanceof String text) {
         List<Token> tokens =
             Token.allOf(text.substring(0, Math.min(text.length(), MOST_CHARS_READ)));
-        BitSet marked = matchingChars(withStems(tokens, asked.getLanguage()));
+        BitSet marked = matchingChars(tokens, asked.getLanguage());
         if (!marked.isEmpty()) {
           highlights.add(
               Highlight.newBuilder()
@@ -77,7 +77,8 @@ final class Highlighter {
 
   private record Occurrence(String term, int position) {}
 
-  private BitSet matchingChars(List<Token> tokens) {
+  BitSet matchingChars(List<Token> plain, String language) {
+    List<Token> tokens = withStems(plain, language);
     Map<Occurrence, Token> occurrences = new HashMap<>();
     tokens.forEach(token -> occurrences.put(new Occurrence(token.term(), token.position()), token));
     NavigableMap<Integer, Integer> positionsByStart = new TreeMap<>();
@@ -122,7 +123,7 @@ final class Highlighter {
   }
 
   /** The whole of a short text, or of a long one the words around its first match. */
-  private static List<Piece> excerpt(String text, List<Token> tokens, BitSet marked) {
+  static List<Piece> excerpt(String text, List<Token> tokens, BitSet marked) {
     int first = marked.nextSetBit(0);
     boolean whole = text.length() <= EXCERPT_CHARS;
     int from =
@@ -145,15 +146,21 @@ final class Highlighter {
     if (from > 0) {
       pieces.add(ELLIPSIS);
     }
+    pieces.addAll(pieces(text, marked, from, to));
+    if (to < text.length()) {
+      pieces.add(ELLIPSIS);
+    }
+    return pieces;
+  }
+
+  static List<Piece> pieces(String text, BitSet marked, int from, int to) {
+    List<Piece> pieces = new ArrayList<>();
     for (int start = from; start < to; ) {
       boolean match = marked.get(start);
       int change = match ? marked.nextClearBit(start) : marked.nextSetBit(start);
       int end = change < 0 ? to : Math.min(change, to);
       pieces.add(Piece.newBuilder().setText(text.substring(start, end)).setMatch(match).build());
       start = end;
-    }
-    if (to < text.length()) {
-      pieces.add(ELLIPSIS);
     }
     return pieces;
   }

@@ -152,6 +152,17 @@ final class HitRanking {
           .run();
       return top;
     }
+    QueryTree.Node tree = conditions.tree;
+    if (tree != null && search.getSortCount() == 0) {
+      matcher.search(
+          shards.segments(),
+          segment -> new TreeCollector(segment, tree.in(segment), boosts, top, shards.deadline()));
+      return top;
+    }
+    if (search.getSortCount() > 0 && !SortCollector.isPlain(search.getSort(0))) {
+      matcher.search(shards.segments(), segment -> collector(segment, top));
+      return top;
+    }
     TopHits quick =
         new Shortcuts(stage, shards, matcher, words.cache, boosts, rankings, this::collector)
             .rank();
@@ -199,7 +210,7 @@ final class HitRanking {
   private float score(Segment segment, int doc) {
     float boost = boosts.of(segment.view(), segment.ordinal(doc));
     if (!hasWords) {
-      return boost;
+      return conditions.tree == null ? boost : conditions.tree.in(segment).score(doc) * boost;
     }
     SegmentWords found = words.in(segment);
     return (float) found.score(doc, found.wholeFieldScore(doc)) * boost;

@@ -253,6 +253,13 @@ final class KeywordTally implements Counts.Tally {
     for (ShardCounts shard : shards.values()) {
       shard.finish();
     }
+    long total =
+        facet.getAsksTotal()
+            ? shards.values().stream()
+                .flatMapToInt(shard -> Arrays.stream(shard.counts))
+                .asLongStream()
+                .sum()
+            : 0;
     // One shard's commonest go first, since they lift the least count above most of the others.
     Leaders leaders = new Leaders(facet.getDepth() + 1, frequent);
     shards.values().stream()
@@ -260,7 +267,7 @@ final class KeywordTally implements Counts.Tally {
         .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1), leaders));
     shards.values().forEach(shard -> offer(shard, 1, leaders));
     leaders.passOn();
-    return frequent.result();
+    return frequent.result(total);
   }
 
   private void offer(ShardCounts shard, long leastInShard, Leaders leaders) {

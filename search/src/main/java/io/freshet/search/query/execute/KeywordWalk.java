@@ -49,6 +49,7 @@ final class KeywordWalk implements Counts.Tally {
     });
     PeekingIterator<Count> all =
         Iterators.peekingIterator(Iterators.mergeSorted(lists, Comparator.comparing(Count::value)));
+    long ofAll = 0;
     while (all.hasNext()) {
       BytesRef keyword = all.peek().value();
       long total = 0;
@@ -56,7 +57,8 @@ final class KeywordWalk implements Counts.Tally {
         total += all.next().items();
       }
       frequent.offer(keyword, total);
+      ofAll += total;
     }
-    return frequent.result();
+    return frequent.result(facet.getAsksTotal() ? ofAll : 0);
   }
 }

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
+import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.index.terms.TermList;
+import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.Clause;
+import io.freshet.search.query.wire.QueryReply;
+import io.freshet.search.query.wire.TextPattern;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +26,13 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 import org.jspecify.annotations.Nullable;
 
-/** The completions and near spellings of a word, without the word itself. For one thread. */
+/**
+ * The completions and near spellings of a word, or the words of its pattern, without the word
+ * itself. For one thread.
+ */
 final class LooseWord {
   private static final int TERMS_BETWEEN_CHECKS = 256;
   private static final int MOST_NEAR_REMEMBERED = 128;
@@ -35,7 +43,7 @@ final class LooseWord {
   /** For a list of up to so many terms, so that the cache hears when one has grown. */
   private record Signatures(int room) {}
 
-  private record Question(BytesRef word, boolean prefix, int typos) {}
+  private record Question(BytesRef word, boolean prefix, int typos, TextPattern pattern) {}
 
   // Merging so many postings costs as much as opening a term, and as reading one's positions.
   private static final int POSTINGS_PER_TERM = 60;
@@ -55,6 +63,8 @@ final class LooseWord {
   /** Null if no typo is forgiven. */
   private final @Nullable NearWord near;
 
+  private final boolean hasPattern;
+  private @Nullable CompiledAutomaton compiled;
   private @Nullable NearStarts nearStarts;
   private int seen;
 
@@ -63,7 +73,12 @@ final class LooseWord {
 
   LooseWord(Clause clause) {
     question =
-        new Question(new BytesRef(clause.getTerms(0)), clause.getPrefix(), clause.getTypos());
+        new Question(
+            new BytesRef(clause.getTerms(0)),
+            clause.getPrefix(),
+            clause.getTypos(),
+            clause.getPattern());
+    hasPattern = clause.hasPattern();
     near =
         question.typos == 0 ? null : new NearWord(question.word, question.typos, question.prefix);
   }
@@ -78,11 +93,28 @@ final class LooseWord {
 
   boolean accepts(String term) {
     BytesRef bytes = new BytesRef(term);
+    if (hasPattern) {
+      compiled = compiled == null ? Patterns.compile(question.pattern) : compiled;
+      return isWord(bytes) && Patterns.accepts(compiled, bytes);
+    }
     return completes(bytes) || (near != null && near.accepts(bytes));
+  }
+
+  /** Stems, accented forms, markers and breaks start with a control character. */
+  private static boolean isWord(BytesRef term) {
+    return term.length > 0 && Byte.toUnsignedInt(term.bytes[term.offset]) >= ' ';
   }
 
   /** It may leave out docs that the search's filter rules out. */
   Spellings in(Occurrences.Reader reader) {
+    Spellings found = foundIn(reader);
+    if (!reader.query.mayKeep(found.docs == null ? 0 : BestOfTerms.bytes(found.docs))) {
+      throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
+    }
+    return found;
+  }
+
+  private Spellings foundIn(Occurrences.Reader reader) {
     WordQuery query = reader.query;
     InFields whole = new InFields(question, query.fields.searched(), null);
     int[] stretches = question.prefix ? fewStretches(reader) : null;
@@ -152,7 +184,9 @@ final class LooseWord {
   void forEach(Segment segment, WordQuery query, BiConsumer<BytesRef, Postings> each) {
     query.deadline.check();
     Dictionary dictionary = segment.contents().dictionary();
-    if (question.prefix) {
+    if (hasPattern) {
+      forEachOfPattern(dictionary.terms(), query, each);
+    } else if (question.prefix) {
       forEachLonger(dictionary.terms(), query, each);
     } else if (near != null) {
       List<Map.Entry<BytesRef, Postings>> known = fewNear.get(segment.number());
@@ -175,6 +209,24 @@ final class LooseWord {
         fewNear.put(segment.number(), first);
       }
     }
+  }
+
+  private void forEachOfPattern(
+      TermCursor cursor, WordQuery query, BiConsumer<BytesRef, Postings> each) {
+    CompiledAutomaton pattern =
+        query.cache.answer(
+            question.pattern,
+            () -> Patterns.compile(question.pattern),
+            CompiledAutomaton::ramBytesUsed);
+    cursor.forEachAccepted(
+        pattern,
+        others(
+            query,
+            term -> {
+              if (isWord(term)) {
+                each.accept(term, cursor.postings());
+              }
+            }));
   }
 
   private void forEachLonger(

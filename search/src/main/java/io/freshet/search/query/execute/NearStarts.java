@@ -2,11 +2,7 @@ package io.freshet.search.query.execute;
 
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.query.request.Forms;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.function.Consumer;
-import org.apache.lucene.index.AutomatonTermsEnum;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.CompiledAutomaton;
@@ -50,13 +46,6 @@ final class NearStarts {
 
   /** The cursor stands at each term as it is given. */
   void walk(TermCursor cursor, Consumer<BytesRef> each) {
-    try {
-      TermsEnum accepted = new AutomatonTermsEnum(cursor, automaton);
-      for (BytesRef term = accepted.next(); term != null; term = accepted.next()) {
-        each.accept(term);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    cursor.forEachAccepted(automaton, each);
   }
 }

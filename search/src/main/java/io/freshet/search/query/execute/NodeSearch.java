@@ -3,7 +3,7 @@ package io.freshet.search.query.execute;
 import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
-import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.query.aggregate.Aggregator;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
@@ -58,6 +58,13 @@ public final class NodeSearch {
     if (search.getCount() || search.getFacetsCount() > 0) {
       addCounts(reply);
     }
+    if (search.getAggregationsCount() > 0) {
+      Matcher matcher = conditions.aggregated(conditions::wantedOrPinned);
+      reply.addTallies(
+          Aggregator.run(
+              search.getAggregationsList(),
+              new NodeMatches(shards, words.cache, conditions, matcher)));
+    }
     int countsMicros = lap();
     if (search.hasProofread()) {
       SpellingCounter spellings = new SpellingCounter(shards, words, conditions.allowed());
@@ -104,11 +111,7 @@ public final class NodeSearch {
 
   /** Counts what the search's pages would list, were there no limit to their depth. */
   private void count(Facet facet, Counts counts) throws IOException {
-    Matcher matcher =
-        conditions.allowedFor(
-            facet,
-            segment ->
-                DocSets.any(List.of(conditions.wanted(segment), conditions.pinned.in(segment))));
+    Matcher matcher = conditions.allowedFor(facet, conditions::wantedOrPinned);
     if (search.getVector().getValuesCount() == 0) {
       if (hasWords || !search.hasVector()) {
         matcher.search(shards.segments(), counts::in);

@@ -68,12 +68,14 @@ abstract class Occurrences {
         return null;
       }
       ImmutableIntArray fields = query.fields.searched();
-      return query.cache.onceItPays(
-          requireNonNull(segment.contents().dictionary().identity()),
-          new InFields(text, fields),
-          query.testsFewMatches ? 0 : 1,
-          () -> spans(fields).narrow(term, query.deadline::check),
-          BestOfTerms::bytes);
+      WeightedDocs narrowed =
+          query.cache.onceItPays(
+              requireNonNull(segment.contents().dictionary().identity()),
+              new InFields(text, fields),
+              query.testsFewMatches ? 0 : 1,
+              () -> spans(fields).narrow(term, query.deadline::check),
+              BestOfTerms::bytes);
+      return narrowed != null && query.mayKeep(BestOfTerms.bytes(narrowed)) ? narrowed : null;
     }
 
     /** So many docs were tested for want of {@link #narrow}. */
@@ -176,6 +178,9 @@ abstract class Occurrences {
     if (form.loose() != null) {
       Spellings found = form.loose().in(reader);
       return found.docs == null ? null : new Loose(reader, found, found.docs, form);
+    }
+    if (NearPhrase.isNeededFor(form.own())) {
+      return NearPhrase.find(form, reader);
     }
     Postings[] terms = new Postings[form.terms().length];
     for (int i = 0; i < terms.length; i++) {

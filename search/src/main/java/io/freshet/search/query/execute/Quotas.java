@@ -10,6 +10,7 @@ import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.Numbers;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.StoredKeywords;
+import io.freshet.search.query.request.SortKeys;
 import io.freshet.search.query.wire.Collapse;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +60,11 @@ final class Quotas {
               .computeIfAbsent(first.shard(), _ -> readerOf(first.view()))
               .read(Arrays.copyOfRange(ordinals, from, to));
       for (int i = from; i < to; i++) {
-        all.add(hits.get((int) byShard[i]).collapsedBy(values[i - from]));
+        ByteString value = values[i - from];
+        all.add(
+            hits.get((int) byShard[i])
+                .collapsedBy(
+                    value == null && collapse.getJoinsMissing() ? SortKeys.NO_VALUE : value));
       }
     }
     return all;

@@ -38,12 +38,15 @@ public final class RecordFetcher {
   private final Fetch fetch;
   private final Deadline deadline;
   private final @Nullable Highlighter highlighter;
+  private final Marker marker;
   private final Map<Integer, BitSet> chosen = new HashMap<>();
   private final BitSet neededGroups = new BitSet();
 
   public RecordFetcher(Fetch fetch, Deadline deadline) {
     this.fetch = fetch;
     this.deadline = deadline;
+    this.marker = new Marker(fetch.getMarkingsList());
+    fetch.getMarkingsList().forEach(one -> neededGroups.set(one.getField().getField().getGroup()));
     this.highlighter = fetch.hasHighlight() ? new Highlighter(fetch.getHighlight()) : null;
     for (FieldId field : fetch.getChosen().getFieldsList()) {
       chosen.computeIfAbsent(field.getGroup(), _ -> new BitSet()).set(field.getField());
@@ -148,7 +151,7 @@ public final class RecordFetcher {
     if (highlighter != null) {
       item.addAllHighlights(highlighter.highlight(record.row()));
     }
-    return Optional.of(item.build());
+    return Optional.of(item.addAllHighlights(marker.mark(record.row())).build());
   }
 
   private Row chosenPart(Row whole) {

@@ -10,6 +10,7 @@ import io.freshet.search.index.FirstPasses;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.query.execute.FilterConditions.Holds;
+import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.KeywordRange;
@@ -17,6 +18,8 @@ import io.freshet.search.query.wire.NumberRange;
 import io.freshet.search.query.wire.SomeChild;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.CompiledAutomaton;
 
 /** Tests one record as {@link FilterConditions} tests the items of an index. */
 public final class RecordFilter {
@@ -71,23 +74,34 @@ public final class RecordFilter {
                 IndexFields.toLong(value) >= range.getMin()
                     && IndexFields.toLong(value) <= range.getMax());
       }
-      case KEYWORDS ->
-          record.hasValue(
-              filter.getKeywords().getField(),
-              how,
-              value -> filter.getKeywords().getValuesList().contains((String) value));
-      case KEYWORD_RANGE -> {
-        KeywordRange range = filter.getKeywordRange();
-        yield record.hasValue(
-            range.getField(),
-            how,
-            value ->
-                ItemFilter.isBetween(
-                    (String) value,
-                    range.hasLower() ? FilterConditions.bound(range.getLower()) : null,
-                    range.hasUpper() ? FilterConditions.bound(range.getUpper()) : null));
+      case KEYWORDS, KEYWORD_RANGE -> {
+        FieldId field =
+            filter.hasKeywords()
+                ? filter.getKeywords().getField()
+                : filter.getKeywordRange().getField();
+        yield record.hasValue(field, how, value -> keywordTest(filter).test((String) value));
       }
+      case QUERY, KEYWORD_PATTERN, NUMBER_SET, HAS_TEXT, AREA ->
+          throw new IllegalArgumentException(
+              "only a search's own filter can have " + filter.getKindCase());
     };
+  }
+
+  /** Which values a condition on a keyword field accepts. */
+  static Predicate<String> keywordTest(Filter filter) {
+    if (filter.hasKeywordPattern()) {
+      CompiledAutomaton pattern = Patterns.compile(filter.getKeywordPattern().getPattern());
+      return keyword -> Patterns.accepts(pattern, new BytesRef(keyword));
+    }
+    if (filter.hasKeywords()) {
+      return filter.getKeywords().getValuesList()::contains;
+    }
+    KeywordRange range = filter.getKeywordRange();
+    return keyword ->
+        ItemFilter.isBetween(
+            keyword,
+            range.hasLower() ? FilterConditions.bound(range.getLower()) : null,
+            range.hasUpper() ? FilterConditions.bound(range.getUpper()) : null);
   }
 
   /** An item, or one of its children. */

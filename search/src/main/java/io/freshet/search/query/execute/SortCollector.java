@@ -1,14 +1,20 @@
 package io.freshet.search.query.execute;
 
+import static io.freshet.search.query.request.SortKeys.ABSENT;
+import static io.freshet.search.query.request.SortKeys.PRESENT;
+import static io.freshet.search.query.request.SortKeys.flip;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.Numbers;
 import io.freshet.search.index.StoredKeywords;
+import io.freshet.search.query.request.SortKeys;
+import io.freshet.search.query.tree.Earth;
 import io.freshet.search.query.wire.SortKey;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -22,11 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ranks one segment's matches by sort keys. It writes the keys as bytes that order as the hits
  * should, so a gateway can merge them and a cursor can name one without knowing their types. An
- * item without a value comes last in either direction.
+ * item without a value comes last in either direction, unless the key says otherwise.
  */
 final class SortCollector implements MatchCollector {
-  private static final int PRESENT = 0;
-  private static final int ABSENT = 1;
   private static final long LAST_LEAD = -1;
 
   /** One sort key's values in this segment. */
@@ -75,8 +79,12 @@ final class SortCollector implements MatchCollector {
       columns[i] =
           switch (by.getKind()) {
             case SCORE -> new Scores(flip);
-            case NUMBER -> new Values(segment.view().numbers(Segment.ref(by.getField())), flip);
-            case KEYWORD -> keywords(shards, by);
+            case NUMBER, DISTANCE ->
+                new Values(segment.view().numbers(Segment.ref(by.getField())), by);
+            case KEYWORD ->
+                by.hasMissingFirst() || by.hasMissingKeyword()
+                    ? new FilledKeywords(keywords(shards, by), by)
+                    : keywords(shards, by);
             case UNRECOGNIZED ->
                 throw new IllegalArgumentException("a sort key of a newer release");
           };
@@ -87,24 +95,28 @@ final class SortCollector implements MatchCollector {
     FieldRef field = Segment.ref(by.getField());
     int flip = by.getDescending() ? -1 : 0;
     return shards.mayUseTable(segment.view(), field)
-        ? new Keywords(segment.view().keywords(field), flip)
+        ? new Keywords(segment.view().keywords(field), flip, by.getByLast())
         : new KeywordsOfRecords(
-            requireNonNull(segment.view().storedKeywords(field)), flip, shards.deadline());
+            requireNonNull(segment.view().storedKeywords(field)),
+            flip,
+            by.getByLast(),
+            shards.deadline());
   }
 
-  /** UTF-8 never uses the highest byte, so adding one frees zero to end the keyword. */
-  private static byte[] encode(BytesRef utf8, int flip) {
-    byte[] encoded = new byte[utf8.length + 1];
-    for (int i = 0; i < utf8.length; i++) {
-      encoded[i] = (byte) ((utf8.bytes[utf8.offset + i] + 1) ^ flip);
-    }
-    encoded[utf8.length] = (byte) flip;
-    return encoded;
+  /** Whether the few items that lead by it can be found by a filter on its field. */
+  static boolean isPlain(SortKey by) {
+    return by.getKind() != SortKey.Kind.DISTANCE
+        && by.getMissingCase() == SortKey.MissingCase.MISSING_NOT_SET
+        && !by.getByLast();
   }
 
   /** The lead of an item that has this number. */
   static long leadOf(long number, SortKey by) {
-    return number ^ flip(by);
+    if (by.getKind() == SortKey.Kind.DISTANCE) {
+      return IndexFields.toLong(Earth.meters(by.getOrigin(), number) / by.getMetersPerUnit())
+          ^ flip(by);
+    }
+    return (by.getInMillis() ? 1000 * Math.floorDiv(number, 1000) : number) ^ flip(by);
   }
 
   /** The lead of a hit that has this key, or a worse one. */
@@ -142,20 +154,22 @@ final class SortCollector implements MatchCollector {
       return null;
     }
     return (view, ordinals, count, leads) ->
-        readLeads(view.numbers(Segment.ref(by.getField())), flip(by), ordinals, count, leads);
+        readLeads(view.numbers(Segment.ref(by.getField())), by, ordinals, count, leads);
   }
 
   private static void readLeads(
-      Numbers values, long flip, int[] ordinals, int count, long[] leads) {
+      Numbers values, SortKey by, int[] ordinals, int count, long[] leads) {
     values.get(ordinals, count, leads);
+    long flip = flip(by);
+    boolean isAsStored = by.getKind() == SortKey.Kind.NUMBER && !by.getInMillis();
+    long missing =
+        by.hasMissingNumber() ? by.getMissingNumber() ^ flip : by.hasMissingFirst() ? 0 : LAST_LEAD;
     for (int i = 0; i < count; i++) {
-      leads[i] = values.isValue(ordinals[i], leads[i]) ? leads[i] ^ flip : LAST_LEAD;
+      leads[i] =
+          !values.isValue(ordinals[i], leads[i])
+              ? missing
+              : isAsStored ? leads[i] ^ flip : leadOf(leads[i], by);
     }
-  }
-
-  /** Turns a signed long into an unsigned one that rises with the rank. */
-  private static long flip(SortKey by) {
-    return by.getDescending() ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
 
   @Override
@@ -196,28 +210,75 @@ final class SortCollector implements MatchCollector {
 
   private final class Values implements Column {
     private final Numbers values;
-    private final long flip;
-    private long value;
+    private final SortKey by;
+    private long lead;
 
-    Values(Numbers values, long flip) {
+    Values(Numbers values, SortKey by) {
       this.values = values;
-      this.flip = flip;
+      this.by = by;
     }
 
     @Override
     public void leads(int[] ordinals, int count, long[] into) {
-      readLeads(values, flip, ordinals, count, into);
+      readLeads(values, by, ordinals, count, into);
     }
 
     @Override
     public boolean advance(int doc) {
-      value = values.get(segment.ordinal(doc));
-      return values.isValue(segment.ordinal(doc), value);
+      long value = values.get(segment.ordinal(doc));
+      if (values.isValue(segment.ordinal(doc), value)) {
+        lead = leadOf(value, by);
+        return true;
+      }
+      lead = by.hasMissingNumber() ? by.getMissingNumber() ^ flip(by) : 0;
+      return by.hasMissingNumber() || by.hasMissingFirst();
     }
 
     @Override
     public long lead() {
-      return value ^ flip;
+      return lead;
+    }
+  }
+
+  /** Keywords, among which the items without one come first, or count as having a given one. */
+  private static final class FilledKeywords implements Column {
+    private final Column keywords;
+    private final SortKey by;
+    private final long missingLead;
+    private boolean isThere;
+
+    FilledKeywords(Column keywords, SortKey by) {
+      this.keywords = keywords;
+      this.by = by;
+      missingLead =
+          by.hasMissingFirst()
+              ? 0
+              : StoredKeywords.leadOf(new BytesRef(by.getMissingKeyword()))
+                  ^ (by.getDescending() ? -1 : 0);
+    }
+
+    @Override
+    public void leads(int[] ordinals, int count, long[] into) {
+      keywords.leads(ordinals, count, into);
+      for (int i = 0; i < count; i++) {
+        into[i] = into[i] == LAST_LEAD ? missingLead : into[i];
+      }
+    }
+
+    @Override
+    public boolean advance(int doc) {
+      isThere = keywords.advance(doc);
+      return true;
+    }
+
+    @Override
+    public long lead() {
+      return isThere ? keywords.lead() : missingLead;
+    }
+
+    @Override
+    public byte[] key() {
+      return SortKeys.filled(by, isThere ? keywords.key() : null);
     }
   }
 
@@ -256,7 +317,10 @@ final class SortCollector implements MatchCollector {
     private long lead;
     private byte[] first = {};
 
-    Keywords(@Nullable KeywordReader values, int flip) {
+    private final int direction;
+
+    Keywords(@Nullable KeywordReader values, int flip, boolean byLast) {
+      direction = byLast ? -1 : 1;
       this.values = values;
       this.flip = flip;
     }
@@ -282,8 +346,8 @@ final class SortCollector implements MatchCollector {
       }
       values.read(new int[] {segment.ordinal(doc)}, 1);
       for (int index = 0; index < values.end(0); index++) {
-        byte[] encoded = encode(values.value(values.number(index)), flip);
-        if (index == 0 || Arrays.compareUnsigned(encoded, first) < 0) {
+        byte[] encoded = SortKeys.encode(values.value(values.number(index)), flip);
+        if (index == 0 || direction * Arrays.compareUnsigned(encoded, first) < 0) {
           first = encoded;
           lead = values.lead(values.number(index)) ^ flip;
         }
@@ -309,7 +373,10 @@ final class SortCollector implements MatchCollector {
     private final Deadline deadline;
     private BytesRef first = new BytesRef();
 
-    KeywordsOfRecords(StoredKeywords values, int flip, Deadline deadline) {
+    private final boolean byLowest;
+
+    KeywordsOfRecords(StoredKeywords values, int flip, boolean byLast, Deadline deadline) {
+      byLowest = (flip == 0) != byLast;
       this.values = values;
       this.flip = flip;
       this.deadline = deadline;
@@ -326,7 +393,7 @@ final class SortCollector implements MatchCollector {
       List<BytesRef> all =
           values.valuesOf(segment.ordinal(doc)).stream().map(BytesRef::new).toList();
       if (!all.isEmpty()) {
-        first = flip == 0 ? Collections.min(all) : Collections.max(all);
+        first = byLowest ? Collections.min(all) : Collections.max(all);
       }
       return !all.isEmpty();
     }
@@ -338,7 +405,7 @@ final class SortCollector implements MatchCollector {
 
     @Override
     public byte[] key() {
-      return encode(first, flip);
+      return SortKeys.encode(first, flip);
     }
   }
 }

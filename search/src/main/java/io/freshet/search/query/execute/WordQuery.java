@@ -36,6 +36,7 @@ final class WordQuery {
   private static final double WHOLE_FIELD_SHARE = 2;
 
   private static final int MOST_TOUCHED = 16;
+  private static final int UNCOUNTED_BYTES = 1024;
 
   /**
    * One way to meet a clause: a word, a phrase, or the words that are like one.
@@ -99,6 +100,9 @@ final class WordQuery {
 
   /** Holds every doc that the search may show or count. */
   Condition scope = _ -> DocSets.EVERY;
+
+  /** Whether it is a leaf of a tree. The leaves together must fit the search's memory. */
+  boolean isOneOfMany;
 
   final SegmentCache cache;
   final Deadline deadline;
@@ -236,6 +240,11 @@ final class WordQuery {
       }
     }
     return fresh;
+  }
+
+  /** Whether it may keep a list of docs that takes so many bytes. */
+  boolean mayKeep(long bytes) {
+    return !isOneOfMany || bytes <= UNCOUNTED_BYTES || memory.tryList(bytes);
   }
 
   /** No doc's words score as much. */

@@ -1,14 +1,17 @@
 package io.freshet.search.query.request;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.model.InvalidInputException;
+import io.freshet.search.query.tree.Trees;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
 import java.util.Base64;
+import java.util.List;
 
 /** Writes and checks the text that leads from one page to the next. */
 public final class Cursors {
@@ -65,7 +68,11 @@ public final class Cursors {
           "this cursor is from a search with other words, boosts or sort keys, or the configuration has since changed their order; start again from the first page");
     }
     if (Forms.areScored(search)) {
-      if (!fits(cursor.getStatistics(), search.getWords())) {
+      List<Words> leaves = Trees.scoredWords(search.getQuery());
+      List<WordStatistics> held = cursor.getStatistics().getLeavesList();
+      if (!fits(cursor.getStatistics(), search.getWords())
+          || held.size() != leaves.size()
+          || !Streams.zip(held.stream(), leaves.stream(), Cursors::fits).allMatch(fits -> fits)) {
         throw notACursor(text);
       }
       into.setStatistics(cursor.getStatistics());
@@ -103,6 +110,12 @@ public final class Cursors {
             .addAllSort(search.getSortList());
     if (search.hasRerank()) {
       order.setRerank(search.getRerank());
+    }
+    if (search.hasQuery() && Forms.isOrderedByScore(search)) {
+      // The filters in a tree may count from now, and so differ from page to page.
+      Trees.scoredWords(search.getQuery())
+          .forEach(
+              leaf -> order.getQueryBuilder().getBranchesBuilder().addAllBuilder().setWords(leaf));
     }
     return Hashing.murmur3_32_fixed().hashBytes(order.build().toByteArray()).asInt();
   }

@@ -77,7 +77,9 @@ final class FacetParser {
       case KEYWORDS -> filter.getKeywords().getField().equals(field);
       case KEYWORD_RANGE -> filter.getKeywordRange().getField().equals(field);
       case SOME_CHILD -> isOnlyAbout(field, filter.getSomeChild().getFilter());
-      case IDS, KIND_NOT_SET -> false;
+      case KEYWORD_PATTERN -> filter.getKeywordPattern().getField().equals(field);
+      case NUMBER_SET -> filter.getNumberSet().getField().equals(field);
+      case IDS, QUERY, HAS_TEXT, AREA, KIND_NOT_SET -> false;
     };
   }
 

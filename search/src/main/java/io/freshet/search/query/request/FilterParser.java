@@ -1,18 +1,29 @@
 package io.freshet.search.query.request;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.search.index.IndexFields;
+import io.freshet.search.query.tree.Earth;
+import io.freshet.search.query.tree.Patterns;
+import io.freshet.search.query.wire.Area;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.Filters;
 import io.freshet.search.query.wire.IdSet;
 import io.freshet.search.query.wire.KeywordBound;
+import io.freshet.search.query.wire.KeywordPattern;
 import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.KeywordSet;
 import io.freshet.search.query.wire.NumberRange;
+import io.freshet.search.query.wire.NumberSet;
+import io.freshet.search.query.wire.Point;
+import io.freshet.search.query.wire.Query;
 import io.freshet.search.query.wire.SomeChild;
+import io.freshet.search.query.wire.TextPattern;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +35,28 @@ import org.jspecify.annotations.Nullable;
 /** Reads one search's filter, counting its size as it goes. */
 final class FilterParser {
   private static final List<String> OPERATORS =
-      List.of("gt", "gte", "lt", "lte", "in", "all", "not", "exists");
+      List.of(
+          "gt",
+          "gte",
+          "lt",
+          "lte",
+          "in",
+          "all",
+          "not",
+          "exists",
+          "prefix",
+          "pattern",
+          "regex",
+          "ignore_case",
+          "like",
+          "typos",
+          "within",
+          "box");
+  private static final Set<FieldType> TYPES =
+      EnumSet.complementOf(EnumSet.of(FieldType.VECTOR, FieldType.JSON));
+
+  /** In a tree, a larger set of numbers is one condition. */
+  private static final int MOST_NUMBERS_APART = 8;
 
   private final Configuration configuration;
   private final Times times;
@@ -35,7 +67,20 @@ final class FilterParser {
   /** Those that the conditions under a {@code some} have named; null outside one. */
   private @Nullable Set<GroupSpec> groupsInSome;
 
-  FilterParser(Configuration configuration, Times times) {
+  /** Null for a key's filter, which must also be put to single records. */
+  private final @Nullable TreeParser trees;
+
+  /** Whether the limits are those of the search's trees. */
+  private boolean isInTrees;
+
+  static FilterParser inTrees(Configuration configuration, Times times, TreeParser trees) {
+    FilterParser parser = new FilterParser(configuration, times, trees);
+    parser.isInTrees = true;
+    return parser;
+  }
+
+  FilterParser(Configuration configuration, Times times, @Nullable TreeParser trees) {
+    this.trees = trees;
     this.times = times;
     this.configuration = configuration;
   }
@@ -64,12 +109,30 @@ final class FilterParser {
       case "not" -> not(parse(value), value);
       case "some" -> someChild(value);
       case "id" -> ids(value);
-      default -> condition(field(key, parent), value);
+      case "query" -> {
+        TreeParser search = forSearchesOnly(value);
+        Query tree = search.nested(value, isInTrees ? 0 : 2 * nesting, () -> search.parse(value));
+        yield counted(Filter.newBuilder().setQuery(tree), value);
+      }
+      default -> condition(field(key, value, parent), value);
     };
   }
 
-  private NamedField field(String name, Input at) {
-    NamedField field = NamedField.indexed(configuration, name, NamedField.COMPARABLE, at);
+  /** For the conditions that only an index can test, and no single record. */
+  private TreeParser forSearchesOnly(Input at) {
+    if (trees == null || groupsInSome != null) {
+      throw at.refuse("words, patterns and places cannot stand in 'some', nor in a key's filter");
+    }
+    trees.noteNew();
+    return trees;
+  }
+
+  private NamedField field(String name, Input condition, Input at) {
+    boolean takesAnyType =
+        Stream.of("exists", "within", "box")
+            .anyMatch(key -> condition.json().findValue(key) != null);
+    NamedField field =
+        NamedField.indexed(configuration, name, takesAnyType ? TYPES : NamedField.COMPARABLE, at);
     if (groupsInSome != null) {
       groupsInSome.add(field.group());
     }
@@ -125,21 +188,120 @@ final class FilterParser {
     condition
         .optional("exists")
         .ifPresent(exists -> {
-          Filter present = range(field, null, null, exists);
+          Filter present = present(field, exists);
           parts.add(exists.flag() ? present : not(present, exists));
         });
+    if (Stream.of("prefix", "pattern", "regex", "like")
+        .anyMatch(key -> condition.optional(key).isPresent())) {
+      field.requireType(EnumSet.of(FieldType.KEYWORD), condition);
+      KeywordPattern.Builder pattern =
+          KeywordPattern.newBuilder()
+              .setField(field.id())
+              .setPattern(pattern(condition, forSearchesOnly(condition)));
+      parts.add(counted(Filter.newBuilder().setKeywordPattern(pattern), condition));
+    } else if (condition
+        .optional("ignore_case")
+        .or(() -> condition.optional("typos"))
+        .isPresent()) {
+      throw condition.refuse(
+          "'ignore_case' goes with 'prefix' or 'pattern', and 'typos' with 'like'");
+    }
+    condition.optional("within").ifPresent(at -> parts.add(area(field, circle(at), at)));
+    condition.optional("box").ifPresent(at -> parts.add(area(field, box(at), at)));
     if (parts.isEmpty()) {
       throw condition.refuse("expected a value for one of " + String.join(", ", OPERATORS));
     }
     return all(parts, condition);
   }
 
+  private Filter present(NamedField field, Input at) {
+    if (!NamedField.COMPARABLE.contains(field.spec().type())) {
+      forSearchesOnly(at);
+    }
+    return switch (field.spec().type()) {
+      case TEXT -> counted(Filter.newBuilder().setHasText(field.id()), at);
+      case GEO_POINT ->
+          counted(
+              Filter.newBuilder()
+                  .setNumbers(
+                      NumberRange.newBuilder()
+                          .setField(field.id())
+                          .setMin(Long.MIN_VALUE)
+                          .setMax(Long.MAX_VALUE)),
+              at);
+      default -> range(field, null, null, at);
+    };
+  }
+
+  /** Reads the one key of an object that gives a set of keywords. */
+  static TextPattern pattern(Input given, TreeParser trees) {
+    List<String> kinds =
+        Stream.of("prefix", "pattern", "regex", "like")
+            .filter(key -> given.optional(key).isPresent())
+            .toList();
+    if (kinds.size() != 1) {
+      throw given.refuse("give one of 'prefix', 'pattern' and 'regex'");
+    }
+    String text = given.required(kinds.getFirst()).text(Limits.PATTERN_CHARS);
+    TextPattern.Builder pattern =
+        switch (kinds.getFirst()) {
+          case "prefix" -> TextPattern.newBuilder().setWildcard(Patterns.escape(text) + "*");
+          case "pattern" -> TextPattern.newBuilder().setWildcard(text);
+          case "regex" -> TextPattern.newBuilder().setRegex(text);
+          default -> LeafParser.near(text, given.required("typos"));
+        };
+    if (given.flag("ignore_case") && !pattern.hasWildcard()) {
+      throw given.refuse("'ignore_case' goes with 'prefix' or 'pattern'");
+    }
+    return trees.leaves().checked(pattern.setIgnoresCase(given.flag("ignore_case")), given);
+  }
+
+  private Filter area(NamedField field, Area.Builder area, Input at) {
+    field.requireType(EnumSet.of(FieldType.GEO_POINT), at);
+    forSearchesOnly(at);
+    return counted(Filter.newBuilder().setArea(area.setField(field.id())), at);
+  }
+
+  private static Area.Builder circle(Input given) {
+    Input meters = given.withKeys(List.of("meters", "of")).required("meters");
+    if (meters.number() < 0) {
+      throw meters.refuse("a distance cannot be negative");
+    }
+    return Earth.circle(given.required("of").point(), meters.number());
+  }
+
+  private static Area.Builder box(Input given) {
+    given.withKeys(List.of("south_west", "north_east"));
+    Point low = given.required("south_west").point();
+    Point high = given.required("north_east").point();
+    if (low.getLat() > high.getLat()) {
+      throw given.refuse("its southern edge lies north of its northern one");
+    }
+    return Area.newBuilder()
+        .setSouth(low.getLat())
+        .setNorth(high.getLat())
+        .setWest(low.getLon())
+        .setEast(high.getLon());
+  }
+
   private Filter oneOf(NamedField field, Input set) {
+    field.requireType(NamedField.COMPARABLE, set);
     List<Input> choices = values(set);
     if (field.spec().type() == FieldType.KEYWORD) {
       KeywordSet.Builder keywords = KeywordSet.newBuilder().setField(field.id());
       choices.forEach(choice -> keywords.addValues(choice.text()));
       return counted(Filter.newBuilder().setKeywords(keywords), set);
+    }
+    int mostApart = isInTrees ? MOST_NUMBERS_APART : Limits.FILTER_CONDITIONS - conditions;
+    if (choices.size() > mostApart && trees != null && groupsInSome == null) {
+      NumberSet.Builder numbers = NumberSet.newBuilder().setField(field.id());
+      choices.stream()
+          .map(choice -> new Bound(choice, true).number(field, times))
+          .sorted()
+          .distinct()
+          .forEach(numbers::addValues);
+      trees.noteNew();
+      return counted(Filter.newBuilder().setNumberSet(numbers), set);
     }
     List<Filter> equals = new ArrayList<>();
     for (Input choice : choices) {
@@ -168,6 +330,7 @@ final class FilterParser {
   }
 
   private Filter range(NamedField field, @Nullable Bound lower, @Nullable Bound upper, Input at) {
+    field.requireType(NamedField.COMPARABLE, at);
     if (field.spec().type() == FieldType.KEYWORD) {
       KeywordRange.Builder range = KeywordRange.newBuilder().setField(field.id());
       if (lower != null) {
@@ -213,22 +376,28 @@ final class FilterParser {
   }
 
   private Filter counted(Filter.Builder filter, Input at) {
-    if (++conditions > Limits.FILTER_CONDITIONS) {
+    if (isInTrees) {
+      requireNonNull(trees).count(at);
+    } else if (++conditions > Limits.FILTER_CONDITIONS) {
       throw at.refuse("a filter may have at most " + Limits.FILTER_CONDITIONS + " conditions");
     }
     return filter.build();
   }
 
   private List<Input> values(Input set) {
-    List<Input> elements = set.elements(Limits.FILTER_VALUES);
+    int most = isInTrees ? Limits.TREE_VALUES : Limits.FILTER_VALUES;
+    List<Input> elements = set.elements(most);
     values += elements.size();
-    if (values > Limits.FILTER_VALUES) {
-      throw set.refuse("a filter may name at most " + Limits.FILTER_VALUES + " values");
+    if (values > most) {
+      throw set.refuse("a filter may name at most " + most + " values");
     }
     return elements;
   }
 
   private Filter nested(Input at, Supplier<Filter> inner) {
+    if (isInTrees) {
+      return requireNonNull(trees).nested(at, 2, inner);
+    }
     if (++nesting > Limits.FILTER_NESTING) {
       throw at.refuse("a filter may be nested at most " + Limits.FILTER_NESTING + " deep");
     }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.request;
 
+import io.freshet.search.query.tree.Trees;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
@@ -26,12 +27,14 @@ public final class Forms {
 
   /** Whether other words meet it too. They have a rarity of their own. */
   public static boolean isLoose(Clause form) {
-    return form.getPrefix() || form.getTypos() > 0;
+    return form.getPrefix() || form.getTypos() > 0 || form.hasPattern();
   }
 
   /** Whether the order of the hits depends on what their words score. */
   public static boolean areScored(Search search) {
-    return isOrderedByScore(search) && search.getWords().getWantedCount() > 0;
+    return isOrderedByScore(search)
+        && (search.getWords().getWantedCount() > 0
+            || !Trees.scoredWords(search.getQuery()).isEmpty());
   }
 
   public static boolean isOrderedByScore(Search search) {

@@ -1,35 +1,41 @@
 package io.freshet.search.query.request;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
+import io.freshet.model.GeoPoint;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.ValueReader;
+import io.freshet.search.query.wire.Point;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A piece of the request's JSON that knows its place, so that every refusal can name it. */
-record Input(JsonNode json, String place) {
+public record Input(JsonNode json, String place) {
   private static final CharMatcher PLAIN = CharMatcher.inRange('\0', '~');
   private static final FieldSpec TEXT = plain(FieldType.TEXT);
   private static final FieldSpec LONG = plain(FieldType.LONG);
   private static final FieldSpec DOUBLE = plain(FieldType.DOUBLE);
   private static final FieldSpec BOOLEAN = plain(FieldType.BOOLEAN);
 
-  InvalidInputException refuse(String why) {
+  public InvalidInputException refuse(String why) {
     return new InvalidInputException(place.isEmpty() ? why : place + ": " + why);
   }
 
   /** Runs a reader that knows no places, and adds this one to its refusal. */
-  <T> T placed(Supplier<T> reader) {
+  public <T> T placed(Supplier<T> reader) {
     try {
       return reader.get();
     } catch (InvalidInputException e) {
@@ -38,7 +44,7 @@ record Input(JsonNode json, String place) {
   }
 
   /** Checks that this is an object with only these keys. */
-  Input withKeys(List<String> known) {
+  public Input withKeys(List<String> known) {
     requireObject();
     for (String key : json.propertyNames()) {
       if (!known.contains(key)) {
@@ -49,20 +55,20 @@ record Input(JsonNode json, String place) {
   }
 
   /** The member of an object, unless it is absent or null. */
-  Optional<Input> optional(String key) {
+  public Optional<Input> optional(String key) {
     JsonNode member = json.get(key);
     return member == null || member.isNull() ? Optional.empty() : Optional.of(child(key, member));
   }
 
-  Input required(String key) {
+  public Input required(String key) {
     return optional(key).orElseThrow(() -> refuse("'" + key + "' is missing"));
   }
 
-  boolean flag(String key) {
+  public boolean flag(String key) {
     return optional(key).map(Input::flag).orElse(false);
   }
 
-  boolean flag() {
+  public boolean flag() {
     return (Boolean) value(BOOLEAN);
   }
 
@@ -72,20 +78,20 @@ record Input(JsonNode json, String place) {
     }
   }
 
-  Map<String, Input> members() {
+  public Map<String, Input> members() {
     requireObject();
     Map<String, Input> members = new LinkedHashMap<>();
     json.properties().forEach(at -> members.put(at.getKey(), child(at.getKey(), at.getValue())));
     return members;
   }
 
-  Map<String, Input> members(int most) {
+  public Map<String, Input> members(int most) {
     requireAtMost(most);
     return members();
   }
 
   /** The elements of an array. A lone value counts as an array of one. */
-  List<Input> elements(int most) {
+  public List<Input> elements(int most) {
     if (!json.isArray()) {
       return List.of(this);
     }
@@ -97,11 +103,11 @@ record Input(JsonNode json, String place) {
     return elements;
   }
 
-  String text() {
+  public String text() {
     return (String) value(TEXT);
   }
 
-  String text(int mostChars) {
+  public String text(int mostChars) {
     String text = text();
     if (text.length() > mostChars) {
       throw refuse("at most " + mostChars + " characters are allowed, not " + text.length());
@@ -109,12 +115,12 @@ record Input(JsonNode json, String place) {
     return text;
   }
 
-  ByteString id() {
+  public ByteString id() {
     String text = text();
     return ByteString.copyFrom(placed(() -> ItemId.of(text)).utf8());
   }
 
-  int integer(int min, int max) {
+  public int integer(int min, int max) {
     long value = (Long) value(LONG);
     if (value < min || value > max) {
       throw refuse("expected a number from " + min + " to " + max + ", but found " + value);
@@ -122,11 +128,11 @@ record Input(JsonNode json, String place) {
     return (int) value;
   }
 
-  double number() {
+  public double number() {
     return (Double) value(DOUBLE);
   }
 
-  double weight(int max) {
+  public double weight(int max) {
     double value = number();
     if (value < 0 || value > max) {
       throw refuse("expected a weight from 0 to " + max + ", but found " + value);
@@ -134,8 +140,42 @@ record Input(JsonNode json, String place) {
     return value;
   }
 
-  Object value(FieldSpec field) {
+  public Object value(FieldSpec field) {
     return placed(() -> ValueReader.read(json, field.unrounded()));
+  }
+
+  public Object value(FieldType type) {
+    return value(plain(type));
+  }
+
+  public Point point() {
+    GeoPoint point = placed(() -> GeoPoint.of(json));
+    return Point.newBuilder().setLat(point.lat()).setLon(point.lon()).build();
+  }
+
+  public ZoneId zone() {
+    try {
+      return ZoneId.of(text());
+    } catch (DateTimeException _) {
+      throw refuse("expected a time zone such as Europe/Berlin or +05:30");
+    }
+  }
+
+  /** One of a message's constants, by its name in lower case. */
+  public <E extends Enum<E>> E choice(Class<E> choices) {
+    List<String> names =
+        Stream.of(choices.getEnumConstants())
+            .map(one -> Ascii.toLowerCase(one.name()))
+            .filter(name -> !name.equals("unrecognized"))
+            .toList();
+    return Enum.valueOf(choices, Ascii.toUpperCase(oneOf(names)));
+  }
+
+  public String oneOf(List<String> choices) {
+    if (!choices.contains(text())) {
+      throw refuse(Names.unknown("choice", text(), choices));
+    }
+    return text();
   }
 
   private void requireAtMost(int most) {

@@ -37,5 +37,25 @@ final class Limits {
   /** Words times languages again. Each way to cut such a word is stemmed. */
   static final int RESPACED_WORDS = 48;
 
+  // All the trees and aggregations of one search share these.
+  static final int CLAUSES = 1024;
+  static final int TREE_NESTING = 32;
+  static final int TREE_WORDS = 1024;
+  static final int TREE_VALUES = 65_536;
+  static final int EXPANSIONS = 64;
+  static final int AGGREGATIONS = 64;
+
+  static final int TREE_WEIGHT = 1_000_000;
+  static final int PATTERN_CHARS = 1000;
+  static final int LETTERS_WITH_TYPOS = 64;
+  static final int SLOP = 1000;
+  static final int BUCKET_LEVELS = 4;
+  static final int BUCKETS_BY_VALUE = 10_000;
+  static final int RANGES = 128;
+  static final int NAME_CHARS = 256;
+  static final long SPAN_MILLIS = 1000L * 366 * 24 * 3600 * 1000;
+  static final int MARKED_FIELDS = 32;
+  static final int FRAGMENTS = 100;
+
   private Limits() {}
 }

@@ -8,6 +8,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.search.index.NumberLists;
 import io.freshet.search.query.wire.FieldId;
+import io.freshet.search.query.wire.ValueType;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -41,7 +42,7 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
     return all(configuration).stream().filter(at -> at.id().equals(id)).findFirst().orElseThrow();
   }
 
-  static List<NamedField> all(Configuration configuration) {
+  public static List<NamedField> all(Configuration configuration) {
     List<NamedField> fields = new ArrayList<>();
     configuration.groups().forEach(group -> fields.addAll(all(group)));
     return fields;
@@ -51,14 +52,14 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
     return group.fields().stream().map(field -> new NamedField(group, field)).toList();
   }
 
-  static @Nullable NamedField named(Configuration configuration, String name) {
+  public static @Nullable NamedField named(Configuration configuration, String name) {
     int dot = name.indexOf('.');
     GroupSpec group = dot < 0 ? null : configuration.group(name.substring(0, dot));
     FieldSpec field = group == null ? null : group.field(name.substring(dot + 1));
     return group != null && field != null ? new NamedField(group, field) : null;
   }
 
-  static NamedField find(Configuration configuration, String name, Input at) {
+  public static NamedField find(Configuration configuration, String name, Input at) {
     NamedField found = named(configuration, name);
     if (found != null) {
       return found;
@@ -78,6 +79,10 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
       throw at.refuse(name + " is only stored; it has index: false in the configuration");
     }
     return types.equals(NUMBERS) ? field.requireOneNumber(at) : field;
+  }
+
+  ValueType valueType() {
+    return ValueType.valueOf(spec.type().name());
   }
 
   private boolean isListOfNumbers() {

@@ -13,6 +13,7 @@ import io.freshet.search.query.wire.SortKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads what orders the hits: boosts, sort keys, pins, collapsing and the second stage. */
 final class RankingParser {
@@ -22,7 +23,10 @@ final class RankingParser {
   private final Configuration configuration;
   private final Times times;
 
-  RankingParser(Configuration configuration, Times times) {
+  private final TreeParser trees;
+
+  RankingParser(Configuration configuration, Times times, TreeParser trees) {
+    this.trees = trees;
     this.times = times;
     this.configuration = configuration;
   }
@@ -90,7 +94,7 @@ final class RankingParser {
 
   /** Their filters share the limits of one. */
   List<FilterBoost> filterBoosts(Input boosts) {
-    FilterParser filters = new FilterParser(configuration, times);
+    FilterParser filters = new FilterParser(configuration, times, trees);
     List<FilterBoost> parsed = new ArrayList<>();
     for (Input boost : boosts.elements(Limits.BOOSTS)) {
       Input factor = boost.withKeys(List.of("filter", "factor")).required("factor");
@@ -111,11 +115,13 @@ final class RankingParser {
   }
 
   Collapse collapse(Input collapse) {
-    Input name = collapse.withKeys(List.of("field", "limit")).required("field");
+    Input name = collapse.withKeys(List.of("field", "limit", "join_missing")).required("field");
     NamedField field =
         NamedField.indexed(configuration, name.text(), NamedField.COMPARABLE, name)
             .requireOneNumber(name);
+    collapse.optional("join_missing").ifPresent(_ -> trees.noteNew());
     return Collapse.newBuilder()
+        .setJoinsMissing(collapse.flag("join_missing"))
         .setField(field.id())
         .setIsKeyword(field.spec().type() == FieldType.KEYWORD)
         .setLimit(
@@ -141,7 +147,71 @@ final class RankingParser {
     return parsed.equals(List.of(byScore)) ? List.of() : parsed;
   }
 
+  static boolean isDescending(Input direction) {
+    return direction.oneOf(List.of("asc", "desc")).equals("desc");
+  }
+
+  private SortKey sortKeyWithSettings(Input key) {
+    trees.noteNew();
+    Input name = key.required("field");
+    SortKey.Builder parsed =
+        SortKey.newBuilder()
+            .setDescending(key.optional("order").map(RankingParser::isDescending).orElse(false));
+    if (key.optional("from").isPresent()) {
+      key.withKeys(List.of("field", "order", "from", "unit_meters"));
+      double unit = key.optional("unit_meters").map(Input::number).orElse(1.0);
+      if (unit < 1e-6) {
+        throw key.refuse("'unit_meters' must be above 0");
+      }
+      return parsed
+          .setKind(SortKey.Kind.DISTANCE)
+          .setField(
+              NamedField.indexed(configuration, name.text(), EnumSet.of(FieldType.GEO_POINT), name)
+                  .id())
+          .setIsDouble(true)
+          .setOrigin(key.required("from").point())
+          .setMetersPerUnit(unit)
+          .build();
+    }
+    key.withKeys(List.of("field", "order", "from", "by", "missing", "missing_as", "whole_millis"));
+    NamedField field = NamedField.indexed(configuration, name.text(), NamedField.COMPARABLE, name);
+    boolean byHighest =
+        key.optional("by")
+            .map(at -> at.oneOf(List.of("min", "max")).equals("max"))
+            .orElse(parsed.getDescending());
+    setField(parsed, field, byHighest);
+    boolean isKeyword = parsed.getKind() == SortKey.Kind.KEYWORD;
+    parsed
+        .setByLast(isKeyword && byHighest != parsed.getDescending())
+        .setInMillis(parsed.getIsTimestamp() && key.flag("whole_millis"));
+    if (key.optional("missing")
+        .map(at -> at.oneOf(List.of("first", "last")))
+        .equals(Optional.of("first"))) {
+      parsed.setMissingFirst(true);
+    }
+    key.optional("missing_as")
+        .ifPresent(value -> {
+          if (isKeyword) {
+            parsed.setMissingKeyword(value.text(Limits.NAME_CHARS));
+          } else {
+            parsed.setMissingNumber(IndexFields.toLong(times.value(value, field)));
+          }
+        });
+    return parsed.build();
+  }
+
+  private static void setField(SortKey.Builder key, NamedField field, boolean byHighest) {
+    key.setIsDouble(field.spec().type() == FieldType.DOUBLE)
+        .setIsTimestamp(field.spec().type() == FieldType.TIMESTAMP)
+        .setField(field.sortedBy(byHighest))
+        .setKind(
+            field.spec().type() == FieldType.KEYWORD ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
+  }
+
   private SortKey sortKey(Input key) {
+    if (key.json().isObject()) {
+      return sortKeyWithSettings(key);
+    }
     String[] parts = key.text().split(":", 2);
     boolean byScore = parts[0].equals(SCORE);
     String direction = parts.length == 2 ? parts[1] : byScore ? "desc" : "asc";
@@ -151,12 +221,7 @@ final class RankingParser {
     SortKey.Builder parsed = SortKey.newBuilder().setDescending(direction.equals("desc"));
     if (!byScore) {
       NamedField field = NamedField.indexed(configuration, parts[0], NamedField.COMPARABLE, key);
-      parsed.setIsDouble(field.spec().type() == FieldType.DOUBLE);
-      parsed.setIsTimestamp(field.spec().type() == FieldType.TIMESTAMP);
-      boolean keyword = field.spec().type() == FieldType.KEYWORD;
-      parsed
-          .setField(field.sortedBy(parsed.getDescending()))
-          .setKind(keyword ? SortKey.Kind.KEYWORD : SortKey.Kind.NUMBER);
+      setField(parsed, field, parsed.getDescending());
     }
     return parsed.build();
   }

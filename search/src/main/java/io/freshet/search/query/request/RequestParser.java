@@ -7,6 +7,7 @@ import io.freshet.model.config.FieldSpec;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
+import io.freshet.runtime.level.Release;
 import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FieldChoice;
@@ -14,6 +15,7 @@ import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.NearVector;
 import io.freshet.search.query.wire.PageCursor;
+import io.freshet.search.query.wire.Query;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.TextField;
 import io.freshet.search.query.wire.Words;
@@ -39,6 +41,10 @@ public final class RequestParser {
 
   private static final List<String> KEYS =
       List.of(
+          "query",
+          "post_filter",
+          "aggregations",
+          "sort_values",
           "q",
           "match",
           "min_match",
@@ -70,14 +76,41 @@ public final class RequestParser {
           "max_lag_ms",
           "partial");
 
+  /** The keys that speak of the words of {@code q}. */
+  private static final List<String> OF_Q =
+      List.of(
+          "q",
+          "match",
+          "min_match",
+          "search_in",
+          "without",
+          "prefix",
+          "typos",
+          "suggest",
+          "explain",
+          "vector");
+
   private final Configuration configuration;
   private final Input body;
   private final long nowMillis;
+  private final PageCursor cursor;
+
+  /** A client can forge the time of the first page, so no filter goes by it. */
+  private final Times orderTimes;
+
+  private final TreeParser trees;
 
   private RequestParser(Configuration configuration, Input body, long nowMillis) {
     this.nowMillis = nowMillis;
     this.configuration = configuration;
     this.body = body;
+    cursor =
+        body.optional("after")
+            .filter(at -> !at.json().isArray())
+            .map(Cursors::decode)
+            .orElse(PageCursor.getDefaultInstance());
+    orderTimes = new Times(cursor.getNowMillis() == 0 ? nowMillis : cursor.getNowMillis());
+    trees = new TreeParser(configuration, new Times(nowMillis), orderTimes);
   }
 
   /**
@@ -101,17 +134,17 @@ public final class RequestParser {
     Words words = new WordsParser(configuration).parse(body);
     search.setWords(words);
     body.optional("filter")
-        .map(new FilterParser(configuration, new Times(nowMillis))::parse)
+        .map(new FilterParser(configuration, new Times(nowMillis), trees)::parse)
         .ifPresent(search::setFilter);
 
-    PageCursor cursor =
-        body.optional("after").map(Cursors::decode).orElse(PageCursor.getDefaultInstance());
-    addOrder(search, cursor.getNowMillis() == 0 ? nowMillis : cursor.getNowMillis());
+    Optional<Query> tree = addTrees(search);
+    addOrder(search);
     body.optional("vector").map(this::vector).ifPresent(search::setVector);
-    body.optional("after").ifPresent(at -> Cursors.follow(cursor, at, search));
+    addPaging(search);
     refuseWhatVectorsCannotDo(search);
 
-    int limit = body.optional("limit").map(at -> at.integer(0, Limits.HITS)).orElse(DEFAULT_LIMIT);
+    int mostHits = search.getShowsKeys() ? Limits.PAGE_DEPTH : Limits.HITS;
+    int limit = body.optional("limit").map(at -> at.integer(0, mostHits)).orElse(DEFAULT_LIMIT);
     int offset = body.optional("offset").map(at -> offset(at, limit)).orElse(0);
     boolean hybrid = search.hasVector() && words.getWantedCount() > 0;
     int ranked =
@@ -150,10 +183,12 @@ public final class RequestParser {
     if (!search.hasVector()) {
       search.setOrderHash(Cursors.orderHash(search.build()));
     }
+    Fetch fetch = fetch(words, tree);
+    search.setLevel(trees.hasSeenNew() ? Release.LEVEL_07 : 0);
     return new SearchRequest(
         configuration,
         search.build(),
-        fetch(words),
+        fetch,
         offset,
         limit,
         facets,
@@ -162,20 +197,64 @@ public final class RequestParser {
         body.flag("partial"));
   }
 
-  /**
-   * @param orderMillis the time of the first page. A client can forge it, so no filter goes by it.
-   */
-  private void addOrder(Search.Builder search, long orderMillis) {
-    Times times = new Times(orderMillis);
-    RankingParser ranking = new RankingParser(configuration, times);
+  private Optional<Query> addTrees(Search.Builder search) {
+    refuseBeside("query", OF_Q);
+    refuseBeside("post_filter", List.of("facets"));
+    refuseBeside(AggregationParser.KEY, List.of("vector"));
+    body.optional("post_filter").map(trees::filter).ifPresent(search::setPostFilter);
+    body.optional(AggregationParser.KEY)
+        .map(new AggregationParser(configuration, new Times(nowMillis), trees)::parse)
+        .ifPresent(search::addAllAggregations);
+    Optional<Query> tree = body.optional("query").map(trees::parse);
+    // A facet may ignore a part of the filter, but none of the query.
+    if (body.optional("facets").isPresent()) {
+      tree.ifPresent(query -> Flattening.putWhole(query, search));
+    } else {
+      tree.ifPresent(query -> Flattening.put(query, search));
+    }
+    return tree;
+  }
+
+  private void refuseBeside(String key, List<String> others) {
+    for (String other : body.optional(key).isPresent() ? others : List.<String>of()) {
+      if (body.optional(other).isPresent()) {
+        throw body.required(other).refuse("it does not go with '" + key + "'");
+      }
+    }
+  }
+
+  private void addPaging(Search.Builder search) {
+    Optional<Input> values = body.optional("after").filter(at -> at.json().isArray());
+    search.setShowsKeys(body.flag("sort_values"));
+    if (search.getShowsKeys() || values.isPresent()) {
+      trees.noteNew();
+      if (search.getPinsCount() > 0
+          || search.getWords().getBest()
+          || search.hasRerank()
+          || search.hasVector()) {
+        throw body.refuse(
+            "with 'pin', 'rerank', a vector or 'match: best', hits have no sort values to show or to go on from");
+      }
+    }
+    if (values.isEmpty()) {
+      body.optional("after").ifPresent(at -> Cursors.follow(cursor, at, search));
+    } else if (search.hasCollapse()) {
+      search.setResume(SortKeys.after(search.getSortList(), values.get()));
+    } else {
+      search.setAfter(SortKeys.after(search.getSortList(), values.get()));
+    }
+  }
+
+  private void addOrder(Search.Builder search) {
+    RankingParser ranking = new RankingParser(configuration, orderTimes, trees);
     body.optional("boost").map(ranking::boosts).ifPresent(search::addAllBoosts);
     body.optional("boost_when").map(ranking::filterBoosts).ifPresent(search::addAllFilterBoosts);
     body.optional("sort").map(ranking::sort).ifPresent(search::addAllSort);
     body.optional("pin").map(RankingParser::pins).ifPresent(search::addAllPins);
     body.optional("collapse").map(ranking::collapse).ifPresent(search::setCollapse);
     body.optional("rerank").map(ranking::rerank).ifPresent(search::setRerank);
-    if (times.wasAsked()) {
-      search.setNowMillis(orderMillis);
+    if (orderTimes.wasAsked()) {
+      search.setNowMillis(orderTimes.now().toEpochMilli());
     }
   }
 
@@ -253,15 +332,22 @@ public final class RequestParser {
     }
   }
 
-  private @Nullable Fetch fetch(Words words) {
+  private @Nullable Fetch fetch(Words words, Optional<Query> tree) {
     Fetch.Builder fetch = Fetch.newBuilder().setUnserved(body.flag("include_hidden"));
     body.optional("fields")
         .map(this::chosenFields)
         .or(this::returnedFields)
         .ifPresent(fetch::setChosen);
-    body.optional("highlight").map(at -> highlight(at, words)).ifPresent(fetch::setHighlight);
+    Optional<Input> marked = body.optional("highlight");
+    if (marked.isPresent() && (tree.isPresent() || marked.get().json().isObject())) {
+      trees.noteNew();
+      Query sought = tree.orElseGet(() -> Query.newBuilder().setWords(words).build());
+      fetch.addAllMarkings(Markings.parse(marked.get(), sought, configuration));
+    } else {
+      marked.map(at -> highlight(at, words)).ifPresent(fetch::setHighlight);
+    }
     boolean idsOnly =
-        fetch.hasChosen() && fetch.getChosen().getFieldsCount() == 0 && !fetch.hasHighlight();
+        fetch.hasChosen() && fetch.getChosen().getFieldsCount() == 0 && marked.isEmpty();
     return idsOnly && !fetch.getUnserved() ? null : fetch.build();
   }
 

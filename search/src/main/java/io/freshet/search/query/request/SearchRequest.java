@@ -87,6 +87,17 @@ public record SearchRequest(
         search.toBuilder().setDepth(Math.min(Limits.PAGE_DEPTH, 2 * search.getDepth())).build());
   }
 
+  /**
+   * @throws InvalidInputException if a node at this level of the cluster may not understand it
+   */
+  public SearchRequest requireLevel(int level) {
+    if (search.getLevel() > level) {
+      throw new InvalidInputException(
+          "query trees, aggregations, patterns, places and the new settings of sorts and highlights need release 0.7.0 on every node; run `freshet upgrade finish` first");
+    }
+    return this;
+  }
+
   /** Whether a ranking by words and one by a vector are fused. */
   public boolean isHybrid() {
     return search.hasVector() && search.getWords().getWantedCount() > 0;

@@ -119,7 +119,8 @@ public record Sight(
   private Filter parseFilter(Configuration configuration, long nowMillis) {
     return filter == null
         ? Filter.getDefaultInstance()
-        : new FilterParser(configuration, new Times(nowMillis)).parse(new Input(filter, "filter"));
+        : new FilterParser(configuration, new Times(nowMillis), null)
+            .parse(new Input(filter, "filter"));
   }
 
   /** As {@link RequestParser#parse}, for a search that sees no more than this. */

@@ -51,7 +51,7 @@ record Stretch(TypedText text, boolean quoted, boolean last) {
     return all;
   }
 
-  private static void refuseTooMany(int words, List<String> languages, Input input) {
+  static void refuseTooMany(int words, List<String> languages, Input input) {
     if (words > Limits.TERMS) {
       throw input.refuse("at most " + Limits.TERMS + " words are allowed, not " + words);
     }

@@ -32,7 +32,7 @@ final class WordsParser {
   private static final List<String> MATCHES = List.of("all", "any", "best");
 
   /** Stands for a text of only punctuation. No item meets it, since no term holds a tab. */
-  private static final Clause NO_WORD = Clause.newBuilder().addTerms("\t").addPositions(0).build();
+  static final Clause NO_WORD = Clause.newBuilder().addTerms("\t").addPositions(0).build();
 
   private final Configuration configuration;
 
@@ -105,7 +105,7 @@ final class WordsParser {
     return proofread.build();
   }
 
-  private List<TextField> allFields() {
+  List<TextField> allFields() {
     List<TextField> fields = new ArrayList<>();
     for (GroupSpec group : configuration.groups()) {
       for (FieldSpec field : group.fields()) {
@@ -121,7 +121,7 @@ final class WordsParser {
     return fields;
   }
 
-  private List<TextField> fields(Input names) {
+  List<TextField> fields(Input names) {
     Map<String, TextField> fields = new LinkedHashMap<>();
     if (names.json().isObject()) {
       names
@@ -167,7 +167,7 @@ final class WordsParser {
     return clauses.stream().distinct().toList();
   }
 
-  private static List<String> languagesOf(WordsOrBuilder words) {
+  static List<String> languagesOf(WordsOrBuilder words) {
     List<String> languages = new ArrayList<>();
     for (TextField field : words.getFieldsList()) {
       if (!field.getLanguage().isEmpty() && !languages.contains(field.getLanguage())) {

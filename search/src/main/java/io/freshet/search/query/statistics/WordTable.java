@@ -5,6 +5,7 @@ import io.freshet.search.index.terms.FieldLengths;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.request.Typos;
+import io.freshet.search.query.tree.Trees;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.TextField;
@@ -48,8 +49,13 @@ public final class WordTable {
   }
 
   Search applyTo(Search search, boolean provisional) {
-    Words asked = search.getWords();
-    WordStatistics.Builder statistics = WordStatistics.newBuilder().setProvisional(provisional);
+    WordStatistics.Builder statistics = statisticsOf(search.getWords()).setProvisional(provisional);
+    Trees.scoredWords(search.getQuery()).forEach(leaf -> statistics.addLeaves(statisticsOf(leaf)));
+    return search.toBuilder().setStatistics(statistics).build();
+  }
+
+  private WordStatistics.Builder statisticsOf(Words asked) {
+    WordStatistics.Builder statistics = WordStatistics.newBuilder();
     for (TextField text : asked.getFieldsList()) {
       statistics.addMeanLengths(
           lengths.mean(Layout.key(text.getField().getGroup(), text.getField().getField())));
@@ -57,7 +63,7 @@ public final class WordTable {
     for (Clause clause : asked.getWantedList()) {
       addRarities(clause, Double.POSITIVE_INFINITY, statistics);
     }
-    return search.toBuilder().setStatistics(statistics).build();
+    return statistics;
   }
 
   /**
@@ -102,11 +108,11 @@ public final class WordTable {
   private long commonestLike(Clause form) {
     String word = form.getTerms(0);
     long most = form.getPrefix() ? commonestFrom(word, unlisted, _ -> true) : count(word);
-    if (form.getTypos() > 0) {
+    int edits = Math.max(form.getTypos(), form.getPattern().getEdits());
+    if (edits > 0) {
       String fixed = word.substring(0, word.offsetByCodePoints(0, Forms.FIXED_LETTERS));
       most =
-          commonestFrom(
-              fixed, most, other -> Typos.isNear(word, other, form.getTypos(), form.getPrefix()));
+          commonestFrom(fixed, most, other -> Typos.isNear(word, other, edits, form.getPrefix()));
     }
     return most;
   }

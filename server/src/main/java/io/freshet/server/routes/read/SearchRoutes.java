@@ -86,7 +86,20 @@ public final class SearchRoutes {
     return completedFuture(body)
         .thenApply(query -> openCursors(query, count))
         .thenCompose(query -> spellFilters(query, count))
-        .thenCompose(query -> search(call, query, count));
+        .thenCompose(query -> search(call, query, count))
+        .thenCompose(found ->
+            hasAggregations(found)
+                ? CompletableFuture.supplyAsync(() -> summarized(found), call.eventLoop())
+                : completedFuture(found));
+  }
+
+  private static boolean hasAggregations(Found found) {
+    return found.results().stream().anyMatch(result -> result.search().getAggregationsCount() > 0);
+  }
+
+  private static Found summarized(Found found) {
+    return new Found(
+        found.results().stream().map(SearchResult::summarized).toList(), found.staleness());
   }
 
   private JsonNode openCursors(JsonNode query, Count count) {

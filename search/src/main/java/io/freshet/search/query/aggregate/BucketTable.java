@@ -1,0 +1,89 @@
+package io.freshet.search.query.aggregate;
+
+import java.util.stream.IntStream;
+
+/** Numbers the buckets of one aggregation from 0, by their owners and keys, and counts in them. */
+final class BucketTable {
+  static final int NONE = -1;
+
+  private final Room room;
+
+  // By bucket.
+  long[] keys = {};
+  long[] counts = {};
+  private int[] owners = {};
+  private int[] earlier = {};
+
+  /** By owner, one more than its last bucket. */
+  private int[] latest = {};
+
+  /** Each is one more than a bucket, or 0. At most half are used. */
+  private int[] slots = new int[64];
+
+  private int size;
+
+  BucketTable(Room room) {
+    this.room = room;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Every owner that has a bucket is below this. */
+  int ownerLimit() {
+    return latest.length;
+  }
+
+  int find(int owner, long key) {
+    return slots[slotOf(owner, key)] - 1;
+  }
+
+  private int slotOf(int owner, long key) {
+    int mask = slots.length - 1;
+    long mixed = (key ^ (key >>> 32)) + 0x632BE59BD9B4E019L * owner;
+    int slot = (int) ((mixed * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(mask));
+    for (int held = slots[slot] - 1;
+        held != NONE && (keys[held] != key || owners[held] != owner);
+        held = slots[slot] - 1) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  /** Adds to a bucket's count, and gives the bucket. */
+  int count(int owner, long key, long items) {
+    int bucket = find(owner, key);
+    if (bucket == NONE) {
+      bucket = add(owner, key);
+    }
+    counts[bucket] += items;
+    return bucket;
+  }
+
+  private int add(int owner, long key) {
+    keys = room.grow(keys, size + 1);
+    counts = room.grow(counts, size + 1);
+    owners = room.grow(owners, size + 1);
+    earlier = room.grow(earlier, size + 1);
+    latest = room.grow(latest, owner + 1);
+    keys[size] = key;
+    owners[size] = owner;
+    earlier[size] = latest[owner] - 1;
+    latest[owner] = size + 1;
+    slots[slotOf(owner, key)] = size + 1;
+    if (2 * ++size > slots.length) {
+      room.take((long) Integer.BYTES * slots.length);
+      slots = new int[2 * slots.length];
+      for (int bucket = 0; bucket < size; bucket++) {
+        slots[slotOf(owners[bucket], keys[bucket])] = bucket + 1;
+      }
+    }
+    return size - 1;
+  }
+
+  IntStream bucketsOf(int owner) {
+    int last = owner < latest.length ? latest[owner] - 1 : NONE;
+    return IntStream.iterate(last, bucket -> bucket != NONE, bucket -> earlier[bucket]);
+  }
+}

@@ -1,0 +1,55 @@
+package io.freshet.search.query.tree;
+
+import io.freshet.search.query.wire.Area;
+import io.freshet.search.query.wire.Point;
+import java.util.function.LongPredicate;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.Rectangle;
+import org.apache.lucene.util.SloppyMath;
+
+/** Distances and areas, for points as {@link IndexFields#toLong} encodes them. */
+public final class Earth {
+  /** Makes the box around a circle wide enough for any rounding. */
+  private static final double SPARE_METERS = 1;
+
+  private Earth() {}
+
+  /** Along a sphere. Lucene's tables are made with strict arithmetic, so all processors agree. */
+  public static double meters(Point from, long point) {
+    return SloppyMath.haversinMeters(
+        from.getLat(),
+        from.getLon(),
+        GeoEncodingUtils.decodeLatitude((int) (point >> Integer.SIZE)),
+        GeoEncodingUtils.decodeLongitude((int) point));
+  }
+
+  public static Area.Builder circle(Point centre, double meters) {
+    Rectangle box =
+        Rectangle.fromPointDistance(
+            centre.getLat(), centre.getLon(), 1.001 * meters + SPARE_METERS);
+    return Area.newBuilder()
+        .setCentre(centre)
+        .setMeters(meters)
+        .setSouth(box.minLat)
+        .setNorth(box.maxLat)
+        .setWest(box.minLon)
+        .setEast(box.maxLon);
+  }
+
+  /** The edges are rounded as points are, so a point that was written on an edge is inside. */
+  public static LongPredicate within(Area area) {
+    int south = GeoEncodingUtils.encodeLatitude(area.getSouth());
+    int north = GeoEncodingUtils.encodeLatitude(area.getNorth());
+    int west = GeoEncodingUtils.encodeLongitude(area.getWest());
+    int east = GeoEncodingUtils.encodeLongitude(area.getEast());
+    boolean wraps = area.getWest() > area.getEast();
+    return point -> {
+      int lat = (int) (point >> Integer.SIZE);
+      int lon = (int) point;
+      return lat >= south
+          && lat <= north
+          && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
+          && (!area.hasCentre() || meters(area.getCentre(), point) <= area.getMeters());
+    };
+  }
+}
