@@ -44,6 +44,11 @@ final class Gateways implements AutoCloseable {
           : Verdict.NO_ANSWER;
     }
 
+    @Override
+    public String busyPercent() {
+      return response == null ? "" : response.headers().firstValue(BUSY_HEADER).orElse("");
+    }
+
     HttpResponse<byte[]> require() {
       if (response == null) {
         throw unreachable(url, Objects.requireNonNull(failure));

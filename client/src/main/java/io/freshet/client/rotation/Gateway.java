@@ -1,10 +1,12 @@
 package io.freshet.client.rotation;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /** What a client knows of one gateway. Times are readings of its clock, in nanoseconds. */
 final class Gateway {
@@ -21,6 +23,17 @@ final class Gateway {
   /** A refusal weighs as much as a request that stays open for this long. */
   private static final double REFUSAL_WEIGHT = MILLISECONDS.toNanos(250);
 
+  /** Even a full node gets some rows, so that it can say when it is full no more. */
+  private static final double LEAST_IDLE_SHARE = 0.05;
+
+  /** A node measures every 2 s, and requests must not swing from node to node in between. */
+  private static final double BUSY_MEMORY = SECONDS.toNanos(6);
+
+  /** After so long without news, a node counts as idle again. */
+  private static final long BUSY_FADING = SECONDS.toNanos(30);
+
+  private static final Pattern PERCENTAGE = Pattern.compile("\\d{1,2}|100");
+
   final int number;
   private final LongSupplier clock;
   private final Function<String, CompletableFuture<? extends Answer>> healthCheck;
@@ -28,6 +41,8 @@ final class Gateway {
   private int open;
   private double refusals;
   private long refusedAt;
+  private double busyShare;
+  private long toldBusyAt;
   private long heardAt;
   private boolean doubted;
   private boolean unreachable;
@@ -51,6 +66,7 @@ final class Gateway {
     this.healthCheck = healthCheck;
     heardAt = clock.getAsLong();
     refusedAt = heardAt;
+    toldBusyAt = heardAt - BUSY_FADING;
     askedReadyAt = heardAt - CHECK_GAP;
   }
 
@@ -58,9 +74,16 @@ final class Gateway {
     open++;
   }
 
-  synchronized void ended(Verdict verdict) {
+  synchronized void ended(Answer answer) {
+    Verdict verdict = answer.verdict();
     open--;
     note(verdict);
+    String percent = answer.busyPercent();
+    if (!percent.isEmpty() && PERCENTAGE.matcher(percent).matches()) {
+      double kept = Math.exp(-(double) (heardAt - toldBusyAt) / BUSY_MEMORY);
+      busyShare = kept * busyShare + (1 - kept) * Integer.parseInt(percent) / 100;
+      toldBusyAt = heardAt;
+    }
     if (verdict == Verdict.REFUSED || verdict == Verdict.UNAVAILABLE) {
       refusals = recentRefusals(heardAt) + 1;
       refusedAt = heardAt;
@@ -76,6 +99,17 @@ final class Gateway {
   /** Refusals count, or a gateway that refuses at once would always look idle. */
   synchronized long load(long now) {
     return open + Math.round(recentRefusals(now));
+  }
+
+  /**
+   * The same for bulk rows. Reading them is work that any node can do, so each gets them in
+   * proportion to its idle cores, and a shard's fullest node is left to the work that only it can
+   * do. It is 0 only for an idle node with no request.
+   */
+  synchronized long loadForBulk(long now) {
+    double busy = now - toldBusyAt < BUSY_FADING ? busyShare : 0;
+    double idle = 1 + LEAST_IDLE_SHARE;
+    return Math.round(1000 * ((load(now) + 1) * idle / (idle - busy) - 1));
   }
 
   /** A doubted gateway is asked whether it is ready, and only a yes ends the doubt. */

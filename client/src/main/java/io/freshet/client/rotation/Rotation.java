@@ -77,14 +77,18 @@ public final class Rotation {
    * The least busy of the gateways that are ready, or else of those that answer, or else of all.
    */
   public int pick() {
-    return requireNonNull(best(_ -> true, Standing.SILENT)).number;
+    return pick(Urgency.READ).number;
+  }
+
+  private Gateway pick(Urgency urgency) {
+    return requireNonNull(best(urgency, _ -> true, Standing.SILENT));
   }
 
   /** Learns from a request whose gateway the caller has chosen. */
   public <T extends Answer> CompletableFuture<T> watch(int number, CompletableFuture<T> answer) {
     Gateway gateway = gateways.get(number);
     gateway.began();
-    return answer.whenComplete((ended, _) -> gateway.ended(ended.verdict()));
+    return answer.whenComplete((ended, _) -> gateway.ended(ended));
   }
 
   /** Sends a request to the best gateway, and to others as its urgency allows. */
@@ -93,7 +97,7 @@ public final class Rotation {
     return new Delivery<>(urgency, sender).run();
   }
 
-  private @Nullable Gateway best(Predicate<Gateway> eligible, Standing worst) {
+  private @Nullable Gateway best(Urgency urgency, Predicate<Gateway> eligible, Standing worst) {
     if (gateways.size() == 1) {
       return eligible.test(gateways.getFirst()) ? gateways.getFirst() : null;
     }
@@ -106,7 +110,7 @@ public final class Rotation {
       Gateway gateway = gateways.get((first + i) % gateways.size());
       Standing standing = gateway.standing(now);
       int order = standing.compareTo(bestStanding);
-      long load = gateway.load(now);
+      long load = urgency == Urgency.PATIENT ? gateway.loadForBulk(now) : gateway.load(now);
       if ((order < 0 || (order == 0 && load < leastLoad)) && eligible.test(gateway)) {
         best = gateway;
         bestStanding = standing;
@@ -146,7 +150,7 @@ public final class Rotation {
     }
 
     Result<T> run() throws InterruptedException {
-      start(gateways.get(pick()));
+      start(pick(urgency));
       try {
         while (true) {
           Attempt<T> attempt = Waits.managed(() -> ended.poll(TICK, NANOSECONDS));
@@ -179,7 +183,7 @@ public final class Rotation {
       long took = clock.getAsLong() - attempt.sent();
       boolean oldest = open.indexOf(attempt) == 0;
       open.remove(attempt);
-      attempt.gateway().ended(verdict);
+      attempt.gateway().ended(answer);
       if (verdict == Verdict.ANSWERED && urgency.isPrompt()) {
         spares.answered(took);
       }
@@ -273,7 +277,7 @@ public final class Rotation {
 
     private @Nullable Gateway next(Standing worst, Predicate<Gateway> eligible) {
       return tried.size() < MOST_ATTEMPTS
-          ? best(eligible.and(it -> !tried.contains(it)), worst)
+          ? best(urgency, eligible.and(it -> !tried.contains(it)), worst)
           : null;
     }
   }

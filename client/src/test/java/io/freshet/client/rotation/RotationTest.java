@@ -3,9 +3,12 @@ package io.freshet.client.rotation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +28,32 @@ class RotationTest {
 
   private static Rotation rotation(int count, int firstAlive) {
     return new Rotation(count, (gateway, _) -> silentBelow(firstAlive, ANSWERED).apply(gateway));
+  }
+
+  @Test
+  void bulkRowsAvoidAFullNodeUntilItsReportIsOldAndSearchesDoNot() throws InterruptedException {
+    record Busy(Verdict verdict, String busyPercent) implements Answer {}
+    AtomicLong now = new AtomicLong();
+    Rotation rotation = new Rotation(3, now::get, (_, _) -> completedFuture(ANSWERED));
+    List<Integer> asked = new ArrayList<>();
+    IntFunction<CompletableFuture<Busy>> sender =
+        gateway -> {
+          asked.add(gateway);
+          return completedFuture(
+              new Busy(Verdict.ANSWERED, List.of("99", "60", "not a number").get(gateway)));
+        };
+    for (int request = 0; request < 6; request++) {
+      rotation.send(Urgency.PATIENT, sender);
+    }
+    assertThat(asked).containsExactly(0, 1, 2, 2, 2, 2);
+
+    asked.clear();
+    rotation.send(Urgency.READ, sender);
+    rotation.send(Urgency.READ, sender);
+    rotation.send(Urgency.READ, sender);
+    now.addAndGet(TimeUnit.MINUTES.toNanos(1));
+    rotation.send(Urgency.PATIENT, sender);
+    assertThat(asked).containsExactly(0, 1, 2, 0);
   }
 
   @Test

@@ -1237,6 +1237,7 @@ components:
       headers:
         Freshet-Token: {schema: {type: string}, description: Covers every line.}
         Freshet-Failed: {schema: {type: integer}, description: How many lines failed.}
+        Freshet-Busy-Percent: {schema: {type: integer}, description: In a reply to bulk rows. How much of this node's cores is in use.}
       content:
         application/x-ndjson: {schema: {$ref: "#/components/schemas/Answer"}}
         application/json: {schema: {$ref: "#/components/schemas/Error"}}

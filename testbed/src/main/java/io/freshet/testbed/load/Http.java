@@ -3,6 +3,7 @@ package io.freshet.testbed.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
 import io.freshet.cli.CommandException;
 import io.freshet.client.rotation.Answer;
 import io.freshet.client.rotation.Rotation;
@@ -52,9 +53,9 @@ public final class Http implements AutoCloseable {
    * @param status 0 if no answer came; the body then says why
    * @param attempts how many nodes were asked
    */
-  public record Reply(int status, byte[] body, int attempts) implements Answer {
+  public record Reply(int status, byte[] body, int attempts, String busyPercent) implements Answer {
     public Reply(int status, byte[] body) {
-      this(status, body, 1);
+      this(status, body, 1, "");
     }
 
     @Override
@@ -244,7 +245,7 @@ public final class Http implements AutoCloseable {
     try {
       Rotation.Result<Reply> sent =
           rotation.send(urgency, chosen -> send(key, chosen, method, path, body, timeout));
-      return new Reply(sent.answer().status(), sent.answer().body(), sent.attempts());
+      return new Reply(sent.answer().status(), sent.answer().body(), sent.attempts(), "");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException("interrupted while waiting for " + path, e);
@@ -290,7 +291,14 @@ public final class Http implements AutoCloseable {
               });
           return request.send(body);
         })
-        .compose(head -> head.body().map(bytes -> new Reply(head.statusCode(), bytes.getBytes())))
+        .compose(head ->
+            head.body()
+                .map(bytes ->
+                    new Reply(
+                        head.statusCode(),
+                        bytes.getBytes(),
+                        1,
+                        Strings.nullToEmpty(head.getHeader(Answer.BUSY_HEADER)))))
         .otherwise(failure -> new Reply(0, failure.toString().getBytes(UTF_8)))
         .onSuccess(reply::complete);
   }

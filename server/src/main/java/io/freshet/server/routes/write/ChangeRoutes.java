@@ -22,6 +22,8 @@ import io.freshet.staging.Origin;
 import io.freshet.staging.wire.Atomicity;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -101,7 +103,16 @@ public final class ChangeRoutes {
                     : submit(call, configuration, origin, batch),
             call.eventLoop())
         .thenCompose(_ -> batch.proveRefusals(proof))
-        .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)));
+        .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)))
+        .thenApply(reply -> origin.bulk() ? sayingHowBusy(reply) : reply);
+  }
+
+  /** Clients then send their next rows through the nodes that have time to read them. */
+  private Reply sayingHowBusy(Reply reply) {
+    Map<String, String> headers = new TreeMap<>(reply.headers());
+    long percent = Math.round(100 * backend.environment().workers().busyShare());
+    headers.put("Freshet-Busy-Percent", Long.toString(percent));
+    return reply.withHeaders(headers);
   }
 
   private @Nullable ReloadToken reload(Call call, Origin origin) {
