@@ -152,6 +152,8 @@ public final class QueryCoordinator {
     this.hubAdmission = SearchAdmission.ofHub(environment);
     cluster.watch(map -> admission.shareAmong(Hubs.gateways(map).size()));
     cluster.watch(replicas::follow);
+    cluster.watch(map ->
+        List.of(admission, hubAdmission).forEach(one -> one.spreadOver(replicas.width(map))));
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
     environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
     QueryRelay.serve(environment, cluster, replicas);
@@ -205,7 +207,7 @@ public final class QueryCoordinator {
       BiFunction<Search, ClusterMap, BitSet> shards) {
     return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
-      Ticket early = body.path("filter").has("id") ? null : admission.admit(body);
+      Ticket early = body.path("filter").has("id") ? null : admission.admit(body, sight.reader());
       SearchRequest request =
           sight
               .read(body, configuration, present.getAsLong())
@@ -213,7 +215,7 @@ public final class QueryCoordinator {
               .heldIn(memory);
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
-              ? admission.admit(body)
+              ? admission.admit(body, sight.reader())
               : early;
       // This measures the search, which is better done here than on the loop.
       boolean isBrief = ticket != null && ticket.isBrief() && SearchBatches.suits(request);
@@ -225,7 +227,11 @@ public final class QueryCoordinator {
               request.timeout(),
               attempt ->
                   answer(
-                      forIndexOf(attempt, request, body, sight), attempt, shards, memory, isBrief));
+                      marked(forIndexOf(attempt, request, body, sight), ticket),
+                      attempt,
+                      shards,
+                      memory,
+                      isBrief));
       CompletableFuture<Answer> answer =
           start(
               query,
@@ -235,7 +241,8 @@ public final class QueryCoordinator {
                       .thenCompose(_ ->
                           longPages.awaitTurn(
                               request, memory, query.result().thenApply(Answer::page)))
-                      .thenCompose(_ -> route(request, body, shards, query, memory)));
+                      .thenCompose(_ ->
+                          route(request, Kind.of(body, sight.reader()), shards, query, memory)));
       return Futures.cancelling(answer, answer.thenApply(found -> found.toResult(query)));
     });
   }
@@ -248,7 +255,7 @@ public final class QueryCoordinator {
   public CompletableFuture<List<SearchResult>> searchAll(
       JsonNode body, Sight sight, Reservation memory) {
     return refusing(configuration -> {
-      Ticket ticket = admission.admit(body);
+      Ticket ticket = admission.admit(body, sight.reader());
       long now = present.getAsLong();
       SearchGroup group =
           SearchGroup.parse(
@@ -270,7 +277,8 @@ public final class QueryCoordinator {
                       Streams.zip(
                               group.members().stream(),
                               bodies.stream(),
-                              (request, own) -> forIndexOf(attempt, request, own, sight))
+                              (request, own) ->
+                                  ticket.mark(forIndexOf(attempt, request, own, sight)))
                           .toList(),
                       attempt,
                       memory));
@@ -352,6 +360,10 @@ public final class QueryCoordinator {
     return ticket.awaitTurn();
   }
 
+  private static SearchRequest marked(SearchRequest request, @Nullable Ticket ticket) {
+    return ticket == null ? request : ticket.mark(request);
+  }
+
   private static void report(Ticket ticket, List<Answer> answers, @Nullable Ticket atOwnHub) {
     long waited = 0;
     long worked = 0;
@@ -376,7 +388,7 @@ public final class QueryCoordinator {
   /** Lets the hub answer a wide search, or else has it batched here. */
   private CompletableFuture<Boolean> route(
       SearchRequest request,
-      JsonNode body,
+      int kind,
       BiFunction<Search, ClusterMap, BitSet> shards,
       OpenQuery<Answer> query,
       Reservation memory) {
@@ -390,7 +402,6 @@ public final class QueryCoordinator {
       return completedFuture(true);
     }
     query.handOver();
-    int kind = Kind.of(body);
     CompletableFuture<Optional<Page>> offer =
         hub.offer(map, HandedSearches.write(request, kind, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
@@ -434,7 +445,7 @@ public final class QueryCoordinator {
             attempt ->
                 attempt.index() == request.configuration().index()
                     ? answer(
-                        request,
+                        ticket.mark(request),
                         handed.getPersist() ? attempt : attempt.withoutDetours(),
                         ShardsInPlay::of,
                         memory)

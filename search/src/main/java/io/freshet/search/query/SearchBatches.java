@@ -17,10 +17,13 @@ import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RankBatch;
 import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.Search;
+import io.freshet.search.query.wire.Standing;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,11 @@ final class SearchBatches {
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
   private final SharedReads reads;
-  private final IdentityHashMap<Cut, Batch> rankings = new IdentityHashMap<>();
+
+  /** A batch is answered whole, so a flood's searches must not share one with others. */
+  private final Map<Standing.Line, IdentityHashMap<Cut, Batch>> rankings =
+      new EnumMap<>(Standing.Line.class);
+
   private final IdentityHashMap<Cut, Batch> fetches = new IdentityHashMap<>();
 
   /**
@@ -87,7 +94,7 @@ final class SearchBatches {
       Function<BitSet, RankQuestion> question,
       Function<BitSet, QueryRequest.Builder> alone) {
     return join(
-        rankings,
+        rankings.computeIfAbsent(search.getStanding().getLine(), _ -> new IdentityHashMap<>()),
         new Member(
             attempt,
             shards,

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.records.LargeReads;
@@ -16,6 +17,7 @@ import io.freshet.search.query.wire.RankQuestion;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
+import io.freshet.search.query.wire.Standing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,7 +109,12 @@ final class ServedCall {
     Deadline deadline = newDeadline();
     Work work = reply -> answer(question, deadline, reply);
     if (!readsById(request)) {
-      node.queue().addSearch(deadline, request.getLot(), () -> runAlone(deadline, work));
+      node.queue()
+          .addSearch(
+              deadline,
+              request.getLot(),
+              question.getSearch().getStanding(),
+              () -> runAlone(deadline, work));
     } else {
       node.queue().addRead(deadline, () -> runAlone(deadline, work));
     }
@@ -124,6 +131,7 @@ final class ServedCall {
   }
 
   private void startRankings(RankBatch batch) {
+    Standing standing = standingOf(batch);
     for (int place = 0; place < questionsOf(request); place++) {
       int member = place;
       Deadline deadline = newDeadline();
@@ -131,7 +139,25 @@ final class ServedCall {
           batch.getQuestionsCount() > 0
               ? reply -> answer(batch.getQuestions(member), deadline, reply)
               : reply -> rank(Search.parseFrom(batch.getSearches(member)), deadline, reply);
-      node.queue().addSearch(deadline, request.getLot(), () -> runMember(member, deadline, work));
+      node.queue()
+          .addSearch(
+              deadline,
+              request.getLot(),
+              standing,
+              () -> runMember(member, standing, deadline, work));
+    }
+  }
+
+  /** A batch's members all stand in one line. One that cannot be read fails in its turn. */
+  private static Standing standingOf(RankBatch batch) {
+    try {
+      return batch.getSearchesCount() > 0
+          ? Search.parseFrom(batch.getSearches(0)).getStanding()
+          : batch.getQuestionsCount() > 0
+              ? batch.getQuestions(0).getSearch().getStanding()
+              : Standing.getDefaultInstance();
+    } catch (InvalidProtocolBufferException _) {
+      return Standing.getDefaultInstance();
     }
   }
 
@@ -142,7 +168,7 @@ final class ServedCall {
         () -> {
           for (FetchQuestion one : members) {
             Work work = reply -> fetch(one.getFetch(), one.getItemsList(), deadline, reply);
-            runMember(one.getMember(), deadline, work);
+            runMember(one.getMember(), Standing.getDefaultInstance(), deadline, work);
           }
         };
     node.queue().addRead(deadline, all);
@@ -168,11 +194,11 @@ final class ServedCall {
   /**
    * A member that is costly, large or fails is turned down. Asked alone, it shows what is wrong.
    */
-  private void runMember(int member, Deadline deadline, Work work) {
+  private void runMember(int member, Standing standing, Deadline deadline, Work work) {
     QueryReply.Builder reply = QueryReply.newBuilder();
     int waited = began();
     deadline.after(
-        node.queue().costlyAfter(),
+        node.queue().costlyAfter(standing),
         () -> {
           throw new CallQueue.PutOff();
         });

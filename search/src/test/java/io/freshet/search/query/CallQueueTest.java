@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.wire.Standing;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +13,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CallQueueTest {
+  private static final Standing PROMPT = Standing.getDefaultInstance();
+  private static final Standing HEAVY =
+      Standing.newBuilder().setLine(Standing.Line.LINE_HEAVY).setExpectedMillis(100).build();
+
   private final AtomicLong clock = new AtomicLong();
   private final Deque<Runnable> threads = new ArrayDeque<>();
   private final CallQueue queue = new CallQueue(clock::get, threads::add, 1);
@@ -60,11 +65,46 @@ class CallQueueTest {
     assertThat(runAll()).endsWith("first ended", "second began", "second ended");
   }
 
+  @Test
+  void aQuickSearchBeginsAtOnceBesideAFloodOfHeavyOnes() {
+    heavy(
+        "first",
+        () -> {
+          search(7, 5000);
+          assertThat(runAll()).containsExactly("first began", "lot 7");
+        });
+    heavy("second", () -> {});
+    assertThat(runAll()).endsWith("first ended", "second began", "second ended");
+  }
+
+  @Test
+  void quickSearchesThatNeverEndStillLeaveHeavyOnesATurn() {
+    queue.addSearch(
+        deadline(5000),
+        0,
+        PROMPT,
+        () -> {
+          search(1, 5000);
+          heavy("heavy", () -> {});
+          assertThat(runAll()).containsExactly("heavy began", "heavy ended");
+        });
+    assertThat(runAll()).endsWith("lot 1");
+  }
+
+  private void heavy(String name, Runnable meanwhile) {
+    slow(name, HEAVY, meanwhile);
+  }
+
   private void costly(String name, Runnable meanwhile) {
+    slow(name, PROMPT, meanwhile);
+  }
+
+  private void slow(String name, Standing standing, Runnable meanwhile) {
     Deadline deadline = deadline(5000);
     queue.addSearch(
         deadline,
         0,
+        standing,
         () -> {
           ran.add(name + " began");
           clock.addAndGet(2 * CallQueue.COSTLY_AFTER.toNanos());
@@ -75,7 +115,7 @@ class CallQueueTest {
   }
 
   private void search(int lot, int timeoutMillis) {
-    queue.addSearch(deadline(timeoutMillis), lot, () -> ran.add("lot " + lot));
+    queue.addSearch(deadline(timeoutMillis), lot, PROMPT, () -> ran.add("lot " + lot));
   }
 
   private Deadline deadline(int millis) {

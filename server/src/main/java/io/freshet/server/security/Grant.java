@@ -100,7 +100,8 @@ public record Grant(
         filter == null ? null : filter.deepCopy(),
         filterMeaning().types(),
         fields,
-        0);
+        0,
+        name);
   }
 
   public FilterMeaning filterMeaning() {

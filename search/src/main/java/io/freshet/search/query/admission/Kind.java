@@ -1,5 +1,6 @@
 package io.freshet.search.query.admission;
 
+import com.google.common.hash.Hashing;
 import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,18 +9,27 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The searches that have the same keys, filter on the same fields, and ask for about as many hits.
- * They are likely to come from one page, and to cost about the same. Each kind has a line of its
- * own, which a burst or a pause may make long. Only a line that stays is kept short.
+ * The searches of one caller that have the same keys, filter on the same fields, have about as long
+ * a text, and ask for about as many hits. They are likely to come from one page, and to cost about
+ * the same. Each kind has a line of its own, which a burst or a pause may make long. Only a line
+ * that stays is kept short.
  */
 public final class Kind {
-  static final int COUNT = 1024;
+  /** The low bits of a kind's number tell its shape, and the others its caller. */
+  private static final int SHAPE_BITS = 10;
+
+  private static final Duration MEMORY = Duration.ofMillis(500);
+
+  /** Texts are of one size up to this length, and then by powers of two. */
+  private static final int SHORT_TEXT = 48;
 
   private static final long WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long WAIT_IN_A_FLOOD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long OVERLOAD_LASTS_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long LONGEST_WAIT_IN_OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long BURST_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int CROWD = 12;
   private static final int FEW = 32;
   private static final double RECENCY = 0.05;
 
@@ -33,6 +43,7 @@ public final class Kind {
 
   private static final double LEAST_WORK_NANOS = 50_000;
 
+  final int caller;
   final Deque<Ticket> line = new ArrayDeque<>();
   int open;
   long promptAnswerNanos;
@@ -41,24 +52,42 @@ public final class Kind {
   boolean usesHubs;
 
   /** Short, or a new flood would shut out the usual searches until it had caught up with them. */
-  private final RecentRate work = new RecentRate(Duration.ofMillis(500));
+  private final RecentRate work = new RecentRate(MEMORY);
 
   private final RecentRate ended = new RecentRate(Duration.ofSeconds(5));
   private double workNanos = UNKNOWN_WORK_NANOS;
   private int answers;
+  private long busySinceNanos;
+  private long fewAtNanos;
   private double turnNanos;
   private long overloadedUntilNanos;
 
-  Kind(long nowNanos) {
+  Kind(int number, long nowNanos) {
+    caller = number >>> SHAPE_BITS;
     promptAnswerNanos = nowNanos;
     overloadedUntilNanos = nowNanos;
   }
 
-  /** The number of a search's kind. */
-  public static int of(JsonNode search) {
-    int digitsOfLimit = (int) Math.log10(Math.max(1, search.path("limit").asInt(0)));
-    int hash = 31 * (31 * hashOfKeys(search) + digitsOfLimit) + hashOfKeys(search.path("filter"));
-    return Math.floorMod(hash ^ (hash >>> 16), COUNT);
+  /**
+   * The number of a search's kind.
+   *
+   * @param caller the name of its API key
+   */
+  public static int of(JsonNode search, String caller) {
+    int hash = hashOfKeys(search);
+    hash = 31 * hash + digitsOf(search.path("limit"));
+    hash = 31 * hash + digitsOf(search.path("offset")) / 2;
+    hash = 31 * hash + Integer.highestOneBit(search.path("q").asString("").length() / SHORT_TEXT);
+    hash = 31 * hash + hashOfKeys(search.path("filter"));
+    int shape = (hash ^ (hash >>> 16)) & ((1 << SHAPE_BITS) - 1);
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(caller).asInt()
+            >>> (SHAPE_BITS + 1)
+            << SHAPE_BITS
+        | shape;
+  }
+
+  private static int digitsOf(JsonNode number) {
+    return (int) Math.log10(Math.max(1, number.asInt(0)));
   }
 
   private static int hashOfKeys(JsonNode object) {
@@ -69,9 +98,31 @@ public final class Kind {
     return hash;
   }
 
-  /** The nanoseconds of the nodes' work that it has lately been given in a second. */
+  /**
+   * The nanoseconds of the nodes' work that it has lately been given in a second. What is open
+   * counts for as long as it is, or a flood would look light while its searches drain.
+   */
   double load(long nowNanos) {
-    return work.perSecond(nowNanos);
+    double each =
+        answers > 0 ? workNanos() : Math.max(workNanos(), (double) (nowNanos - busySinceNanos));
+    return Math.max(work.perSecond(nowNanos), open * each * 1e9 / (double) MEMORY.toNanos());
+  }
+
+  /** Whether its searches take each of so many nodes long, or none has been answered yet. */
+  boolean isCostly(int nodes) {
+    return answers == 0 || workNanos / nodes >= BRIEF_WORK_NANOS;
+  }
+
+  /** Whether many have been open or waiting for longer than a burst lasts. */
+  boolean isCrowd(long nowNanos) {
+    return open + line.size() >= CROWD
+        && open > 0
+        && nowNanos - Math.max(fewAtNanos, busySinceNanos) > BURST_NANOS;
+  }
+
+  /** How long one takes each of so many nodes; 0 if that is not known, or not long. */
+  int expectedMillis(int nodes) {
+    return answers > 0 && isCostly(nodes) ? (int) (workNanos / nodes / 1e6) : 0;
   }
 
   /** Whether its searches have been so short that others can wait for them in a batch. */
@@ -80,7 +131,10 @@ public final class Kind {
   }
 
   void started(long nowNanos) {
-    open++;
+    if (open + line.size() < CROWD) {
+      fewAtNanos = nowNanos;
+    }
+    busySinceNanos = open++ == 0 ? nowNanos : busySinceNanos;
     work.add(workNanos(), nowNanos);
   }
 

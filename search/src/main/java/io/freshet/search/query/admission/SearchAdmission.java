@@ -1,8 +1,12 @@
 package io.freshet.search.query.admission;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.OverloadedException;
+import io.freshet.search.query.request.SearchRequest;
+import io.freshet.search.query.wire.Standing;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,8 +19,12 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Gives searches their turns, within a {@link SearchLimit}. The {@link Kind} that has lately had
- * the least of the nodes' work goes next. So cheap or rare searches pass a flood, and only the
- * kinds that ask for more than an equal share are refused.
+ * the least of the nodes' work goes next, and a caller's kinds share what one would get. So cheap
+ * or rare searches pass a flood, and only the kinds that ask for more than an equal share are
+ * refused.
+ *
+ * <p>Costly kinds have a limit of their own, and a line of their own on the nodes. So however long
+ * they wait there, cheap searches keep their turns. See journal/sharing-searches.md.
  */
 public final class SearchAdmission {
   /** A search that takes longer is costly or awaits a write, or else the nodes are stalled. */
@@ -51,6 +59,24 @@ public final class SearchAdmission {
    */
   private static final double FURTHER_TURNS_BEFORE_HUBS = 2560;
 
+  /** Beyond so many, the kinds that are idle are forgotten. */
+  private static final int MOST_KINDS = 4096;
+
+  /** The turns of the cheap kinds, or of the costly ones. */
+  private final class Lane {
+    final SearchLimit limit = new SearchLimit(Duration.ofMillis(isHub ? 100 : 40));
+    int open;
+    int openLight;
+
+    int waitingKinds() {
+      int count = 0;
+      for (Kind kind : waiting) {
+        count += equals(laneOf(kind)) ? 1 : 0;
+      }
+      return count;
+    }
+  }
+
   /** One search, from its arrival until it has ended. */
   public final class Ticket {
     private final Kind kind;
@@ -60,6 +86,8 @@ public final class SearchAdmission {
     private final long arrivedNanos = loop.nanoTime();
     private final CompletableFuture<Boolean> turn = new CompletableFuture<>();
     private Loop.@Nullable Timer overdue;
+    private Lane lane;
+    private Standing standing = Standing.getDefaultInstance();
     private boolean light;
     private boolean rests;
     private long startedNanos;
@@ -68,6 +96,7 @@ public final class SearchAdmission {
     private Ticket(Kind kind, boolean awaitsAWrite, int searches) {
       this.turns = Math.max(1, Math.ceilDiv(searches, SEARCHES_A_TURN));
       this.kind = kind;
+      this.lane = laneOf(kind);
       this.isBrief = kind.isBrief();
       this.awaitsAWrite = awaitsAWrite;
     }
@@ -86,6 +115,17 @@ public final class SearchAdmission {
     /** Whether searches of its kind have lately cost little. */
     public boolean isBrief() {
       return isBrief;
+    }
+
+    /** The search, marked with where it is to wait on the nodes. Call it once it has its turn. */
+    public SearchRequest mark(SearchRequest request) {
+      return standing.getSerializedSize() == 0
+          ? request
+          : request.with(request.search().toBuilder().setStanding(standing).build());
+    }
+
+    Standing standing() {
+      return standing;
     }
 
     /** How long it stood in line, beyond what a passing backlog excuses. */
@@ -145,8 +185,8 @@ public final class SearchAdmission {
     private void freeTurn() {
       synchronized (SearchAdmission.this) {
         kind.ended(loop.nanoTime() - startedNanos, loop.nanoTime());
-        open -= turns;
-        openLight -= light ? turns : 0;
+        lane.open -= turns;
+        lane.openLight -= light ? turns : 0;
       }
       startNext();
     }
@@ -161,14 +201,15 @@ public final class SearchAdmission {
 
     /** A light search that passes a line of costly ones says nothing of their wait. */
     private void met(long waitedNanos) {
-      if (!light || waiting.isEmpty()) {
-        limit.answered(waitedNanos, limitAtStart, !waiting.isEmpty(), loop.nanoTime());
+      boolean wanted = lane.waitingKinds() > 0;
+      if (!light || !wanted) {
+        lane.limit.answered(waitedNanos, limitAtStart, wanted, loop.nanoTime());
       }
     }
 
     private void start() {
       startedNanos = loop.nanoTime();
-      limitAtStart = limit.value();
+      limitAtStart = lane.limit.value();
       overdue = loop.schedule(PROMPT, this::isOverdue);
       turn.complete(true);
     }
@@ -183,7 +224,8 @@ public final class SearchAdmission {
         long now = loop.nanoTime();
         boolean stalled = now - kind.promptAnswerNanos >= PROMPT.toNanos();
         holdsTurn =
-            !awaitsAWrite && (limit.isQueueing() || (stalled && (isHub || limit.isOneOfMany())));
+            !awaitsAWrite
+                && (lane.limit.isQueueing() || (stalled && (isHub || lane.limit.isOneOfMany())));
         if (holdsTurn && stalled) {
           kind.charge(PROMPT.toNanos(), now);
           met(now - startedNanos);
@@ -201,15 +243,15 @@ public final class SearchAdmission {
   private final Loop loop;
   private final boolean isHub;
   private final Counter refusals;
-  private final SearchLimit limit;
+  private final Lane cheap;
+  private final Lane costly;
   private final Map<Integer, Kind> kinds = new HashMap<>();
 
   /** The kinds that have a search open or waiting. */
   private final Set<Kind> active = new LinkedHashSet<>();
 
   private final Set<Kind> waiting = new LinkedHashSet<>();
-  private int open;
-  private int openLight;
+  private int width = 1;
   private double furtherTurns;
 
   /** For all of a gateway's searches. */
@@ -224,42 +266,58 @@ public final class SearchAdmission {
 
   private SearchAdmission(Environment environment, boolean isHub) {
     this.isHub = isHub;
-    limit = new SearchLimit(Duration.ofMillis(isHub ? 100 : 40));
+    cheap = new Lane();
+    costly = new Lane();
     loop = environment.loop();
     refusals = environment.meters().counter("freshet.query.throttled");
     environment
         .meters()
         .gauge(
-            isHub ? "freshet.query.hub.limit" : "freshet.query.limit", limit, SearchLimit::value);
+            isHub ? "freshet.query.hub.limit" : "freshet.query.limit",
+            cheap.limit,
+            SearchLimit::value);
+  }
+
+  /** Says about how many nodes share the work of a search. */
+  public synchronized void spreadOver(int nodes) {
+    width = Math.max(1, nodes);
   }
 
   /** Says how many like this one send searches to the same nodes. */
   public synchronized void shareAmong(int peers) {
-    limit.shareAmong(peers);
-    furtherTurns = limit.isOneOfMany() ? FURTHER_TURNS_BEFORE_HUBS / peers : 0;
+    cheap.limit.shareAmong(peers);
+    costly.limit.shareAmong(peers);
+    furtherTurns = cheap.limit.isOneOfMany() ? FURTHER_TURNS_BEFORE_HUBS / peers : 0;
   }
 
   /**
    * Any thread may call.
    *
+   * @param caller the name of its API key
    * @throws OverloadedException if the search would wait too long
    */
-  public Ticket admit(JsonNode search) {
+  public Ticket admit(JsonNode search, String caller) {
     return admit(
-        Kind.of(search),
+        Kind.of(search, caller),
         search.has("wait_for") || search.path("searches").findValue("wait_for") != null,
         search.path("searches").size());
   }
 
   /** As above, for a search that awaits no write, by the number of its kind. */
   public Ticket admit(int kind) {
-    return admit(Math.floorMod(kind, Kind.COUNT), false, 1);
+    return admit(kind, false, 1);
   }
 
   private synchronized Ticket admit(int number, boolean awaitsAWrite, int searches) {
     long now = loop.nanoTime();
-    Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(now));
-    if (kind.refuses(limit.value() / Math.max(1, waiting.size()), limit.isQueueing(), now)) {
+    if (kinds.size() > MOST_KINDS) {
+      kinds.values().retainAll(active);
+    }
+    Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(number, now));
+    Lane lane = laneOf(kind);
+    if (!kind.line.isEmpty()
+        && kind.refuses(
+            lane.limit.value() / Math.max(1, lane.waitingKinds()), lane.limit.isQueueing(), now)) {
       throw refusal();
     }
     return new Ticket(kind, awaitsAWrite, searches);
@@ -284,40 +342,72 @@ public final class SearchAdmission {
     return null;
   }
 
-  /** Light kinds have turns beyond the limit, which can fall faster than costly searches end. */
   private synchronized @Nullable Ticket next() {
     waiting.removeIf(kind -> kind.firstWanted() == null);
     active.removeIf(kind -> kind.open == 0 && kind.line.isEmpty());
     if (waiting.isEmpty()) {
       return null;
     }
+    Ticket next = nextIn(cheap);
+    return next != null ? next : nextIn(costly);
+  }
+
+  /** Light kinds have turns beyond the limit, which can fall faster than costly searches end. */
+  private @Nullable Ticket nextIn(Lane lane) {
     long now = loop.nanoTime();
-    Kind lightest = waiting.iterator().next();
+    Multiset<Integer> kindsOfCallers = HashMultiset.create();
+    for (Kind kind : active) {
+      kindsOfCallers.add(kind.caller, lane.equals(laneOf(kind)) ? 1 : 0);
+    }
+    Kind lightest = null;
     double least = Double.MAX_VALUE;
     double most = 0;
     for (Kind kind : active) {
-      double load = kind.load(now);
-      most = Math.max(most, load);
-      if (load < least && !kind.line.isEmpty()) {
-        least = load;
-        lightest = kind;
+      if (lane.equals(laneOf(kind))) {
+        double load = kind.load(now) * kindsOfCallers.count(kind.caller);
+        most = Math.max(most, load);
+        if (load < least && !kind.line.isEmpty()) {
+          least = load;
+          lightest = kind;
+        }
       }
     }
     boolean light = least * TIMES_AS_HEAVY < most;
-    if (light
-        ? openLight >= Math.max(LEAST_LIGHT_TURNS, limit.value())
-        : open - openLight >= turnsFor(lightest, now)) {
+    if (lightest == null
+        || (light
+            ? lane.openLight >= Math.max(LEAST_LIGHT_TURNS, lane.limit.value())
+            : lane.open - lane.openLight >= turnsFor(lightest, now))) {
       return null;
     }
     Ticket next = lightest.line.remove();
+    next.lane = lane;
     next.light = light;
-    open += next.turns;
-    openLight += light ? next.turns : 0;
+    next.standing = standingOf(lightest, light, now);
+    lane.open += next.turns;
+    lane.openLight += light ? next.turns : 0;
     lightest.started(now);
     return next;
   }
 
+  private Lane laneOf(Kind kind) {
+    return kind.isCostly(width) ? costly : cheap;
+  }
+
+  /** Each line makes batches of its own, so a hub parts cheap searches only in an overload. */
+  private Standing standingOf(Kind kind, boolean light, long now) {
+    boolean isCrowd = kind.isOverloaded(now) || (!isHub && kind.isCrowd(now));
+    Standing.Line line =
+        kind.isCostly(width)
+            ? Standing.Line.LINE_HEAVY
+            : isCrowd ? Standing.Line.LINE_CROWD : Standing.Line.LINE_PROMPT;
+    return Standing.newBuilder()
+        .setLine(light ? Standing.Line.LINE_PROMPT : line)
+        .setExpectedMillis(kind.expectedMillis(width))
+        .build();
+  }
+
   private double turnsFor(Kind kind, long now) {
+    SearchLimit limit = laneOf(kind).limit;
     if (kind.isOverloaded(now)) {
       return limit.value();
     }

@@ -23,17 +23,28 @@ import tools.jackson.databind.JsonNode;
  * @param types that the filter's fields must still have, by name
  * @param fields groups and {@code group.field} names; null for all
  * @param cutMillis what {@code now} means in the filter; 0 until it is fixed
+ * @param reader the name of its key, by which searches are shared out
  */
 public record Sight(
     boolean mayIncludeHidden,
     @Nullable JsonNode filter,
     Map<String, FieldType> types,
     @Nullable List<String> fields,
-    long cutMillis) {
+    long cutMillis,
+    String reader) {
   public static final Sight ALL = new Sight(true, null, null);
 
   public Sight(boolean mayIncludeHidden, @Nullable JsonNode filter, @Nullable List<String> fields) {
     this(mayIncludeHidden, filter, Map.of(), fields, 0);
+  }
+
+  public Sight(
+      boolean mayIncludeHidden,
+      @Nullable JsonNode filter,
+      Map<String, FieldType> types,
+      @Nullable List<String> fields,
+      long cutMillis) {
+    this(mayIncludeHidden, filter, types, fields, cutMillis, "");
   }
 
   /** Whether it must be given the time of the cut, since no gateway's own clock may decide. */
@@ -42,7 +53,7 @@ public record Sight(
   }
 
   public Sight at(long millis) {
-    return new Sight(mayIncludeHidden, filter, types, fields, millis);
+    return new Sight(mayIncludeHidden, filter, types, fields, millis, reader);
   }
 
   /**

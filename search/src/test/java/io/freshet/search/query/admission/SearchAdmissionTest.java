@@ -7,14 +7,19 @@ import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.OverloadedException;
+import io.freshet.search.query.wire.Standing;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -92,7 +97,7 @@ class SearchAdmissionTest {
   private void arriveAt(
       Duration wait, int workMillis, JsonNode search, AtomicInteger commonAnswered) {
     try {
-      SearchAdmission.Ticket ticket = gateways.getFirst().admit(search);
+      SearchAdmission.Ticket ticket = gateways.getFirst().admit(search, "");
       Runnable answer =
           () -> {
             ticket.answered(wait.toNanos(), workMillis * WORK_NANOS);
@@ -123,6 +128,68 @@ class SearchAdmissionTest {
     });
     world.runFor(Duration.ofSeconds(11));
     assertThat(answered.get()).as("of 250").isGreaterThan(200);
+  }
+
+  /** The flood has the viewers' own shape, or ten shapes. Its searches wait long on the nodes. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "10, 2", "1, 100", "10, 100"})
+  void oneKeysFloodOfCostlySearchesNeverMakesAnotherKeyWait(int shapes, int viewersMillis) {
+    start(1);
+    Set<Standing.Line> floodsLines = new HashSet<>();
+    List<Standing.Line> viewersLines = new ArrayList<>();
+    loop.execute(() -> {
+      for (int i = 0; i < 5000; i++) {
+        JsonNode search =
+            i % shapes == 0 ? COMMON : Json.MAPPER.createObjectNode().put("k" + i % shapes, 1);
+        loop.schedule(
+            Duration.ofMillis(3000 + 2L * i),
+            () -> send(search, "flood", 600, 600, floodsLines::add));
+      }
+      for (int i = 0; i < 120; i++) {
+        loop.schedule(
+            Duration.ofMillis(100L * i),
+            () -> {
+              int before = viewersLines.size();
+              send(COMMON, "viewers", 0, viewersMillis, viewersLines::add);
+              assertThat(viewersLines).as("it starts at once").hasSize(before + 1);
+            });
+      }
+    });
+    world.runFor(Duration.ofSeconds(13));
+
+    assertThat(refused).isGreaterThan(4000);
+    assertThat(floodsLines).contains(Standing.Line.LINE_HEAVY);
+    assertThat(viewersLines.subList(40, 120)).containsOnly(Standing.Line.LINE_PROMPT);
+  }
+
+  private void send(
+      JsonNode search, String key, int waitMillis, int workMillis, Consumer<Standing.Line> began) {
+    try {
+      SearchAdmission.Ticket ticket = gateways.getFirst().admit(search, key);
+      Runnable answer =
+          () -> {
+            ticket.answered(waitMillis * WORK_NANOS, workMillis * WORK_NANOS);
+            ticket.end();
+          };
+      ticket
+          .awaitTurn()
+          .thenRun(() -> {
+            began.accept(ticket.standing().getLine());
+            loop.schedule(Duration.ofMillis(waitMillis + workMillis), answer);
+          });
+    } catch (OverloadedException _) {
+      refused++;
+    }
+  }
+
+  @Test
+  void aLongTextOrAnotherKeyMakesAnotherKind() {
+    JsonNode pasted = Json.MAPPER.createObjectNode().put("q", "word ".repeat(100));
+    JsonNode typed = Json.MAPPER.createObjectNode().put("q", "red shoes");
+    assertThat(Kind.of(typed, "a"))
+        .isEqualTo(Kind.of(COMMON, "a"))
+        .isNotEqualTo(Kind.of(pasted, "a"))
+        .isNotEqualTo(Kind.of(typed, "b"));
   }
 
   /** As when reads by id, which go first, keep the query threads waiting for the disk. */
@@ -225,7 +292,7 @@ class SearchAdmissionTest {
     long arrived = loop.nanoTime();
     try {
       SearchAdmission.Ticket ticket =
-          gateways.get(loop.random().nextInt(gateways.size())).admit(search);
+          gateways.get(loop.random().nextInt(gateways.size())).admit(search, "");
       ticket
           .awaitTurn()
           .whenComplete((_, failure) -> {
