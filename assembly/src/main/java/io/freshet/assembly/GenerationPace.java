@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import io.freshet.staging.tick.Cadence;
 import java.time.Duration;
 
 /**
@@ -8,9 +9,6 @@ import java.time.Duration;
  * staging's tick never wait here, even when one is late and the next on time.
  */
 final class GenerationPace {
-  /** A little under staging's tick, so that credit which was spent comes back. */
-  private static final long PERIOD_NANOS = Duration.ofMillis(36).toNanos();
-
   /** The most that a takedown or a delete waits. */
   private static final long HURRIED_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -19,7 +17,7 @@ final class GenerationPace {
   private boolean hurried;
 
   GenerationPace(long nowNanos) {
-    closedAtNanos = nowNanos - PERIOD_NANOS;
+    closedAtNanos = nowNanos - Cadence.THRIFTY.betweenGenerations().toNanos();
     dueNanos = closedAtNanos;
   }
 
@@ -33,9 +31,10 @@ final class GenerationPace {
     return hurried && soon - dueNanos < 0 ? soon : dueNanos;
   }
 
-  void closed(long nowNanos) {
-    long credit = Math.clamp(nowNanos - dueNanos, 0, PERIOD_NANOS);
-    dueNanos = nowNanos + PERIOD_NANOS - credit;
+  void closed(Cadence cadence, long nowNanos) {
+    long period = cadence.betweenGenerations().toNanos();
+    long credit = Math.clamp(nowNanos - dueNanos, 0, period);
+    dueNanos = nowNanos + period - credit;
     closedAtNanos = nowNanos;
     hurried = false;
   }

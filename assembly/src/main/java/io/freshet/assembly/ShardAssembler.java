@@ -14,6 +14,7 @@ import io.freshet.runtime.StepTimer;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.search.replica.wire.Publication;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.tick.Cadence;
 import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.Noticed;
@@ -36,12 +37,6 @@ import org.jspecify.annotations.Nullable;
  * generations grow, and their fixed costs are shared by more changes.
  */
 final class ShardAssembler {
-  /**
-   * How long the other replicas get for a generation that two have applied. A replica that is left
-   * behind the cut takes no searches, and its share falls on the rest.
-   */
-  private static final Duration WAIT_FOR_THE_REST = Duration.ofMillis(50);
-
   private static final int MAX_UNRELEASED_GENERATIONS = 16;
 
   /** So many changes share a generation's fixed costs well, and take long to fetch and to send. */
@@ -291,7 +286,7 @@ final class ShardAssembler {
       applied = front;
       appliedAtNanos = now;
       indexTimes.endedSince(publishedAtNanos);
-      settledAtNanos = now + WAIT_FOR_THE_REST.toNanos();
+      settledAtNanos = now + Cadence.of(env.workers()).forLastCopy().toNanos();
     }
     boolean awaits =
         settledAtNanos - now > 0 && indexes.stream().anyMatch(index -> index.isAboutToServe(front));
@@ -315,7 +310,7 @@ final class ShardAssembler {
       wakeAt(due);
       return;
     }
-    generations.closed(now);
+    generations.closed(Cadence.of(env.workers()), now);
     fetching = true;
     Futures.guard(
         env.loop(),

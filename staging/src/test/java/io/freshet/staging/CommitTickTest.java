@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many rounds a shard makes, and how long writes wait for them, in simulated time. */
@@ -51,8 +52,13 @@ class CommitTickTest {
     cluster.world.runFor(Duration.ofSeconds(10));
   }
 
-  @Test
-  void aBusyShardMakesAboutOneRoundInATickThoughSomeChangesAreUrgent() {
+  @ParameterizedTest
+  @CsvSource({"true, 25, 35", "false, 50, 65"})
+  void aBusyShardMakesAboutOneRoundInATickThoughSomeChangesAreUrgent(
+      boolean isShortOfCpu, int least, int most) {
+    if (isShortOfCpu) {
+      cluster.runShortOfCpu();
+    }
     double quiet = quietMillis();
     startPeak();
     List<Double> deletes = timeEvery(137, () -> new Change.Delete(anyItem(), 0, Version.of(1)));
@@ -60,7 +66,7 @@ class CommitTickTest {
     rounds.clear();
     cluster.world.runFor(Duration.ofSeconds(SECONDS));
 
-    assertThat(rounds.size() / SECONDS).isBetween(25, 35);
+    assertThat(rounds.size() / SECONDS).isBetween(least, most);
     assertThat(mean(deletes)).isLessThan(1.5 * quiet);
   }
 
@@ -122,6 +128,7 @@ class CommitTickTest {
 
   @Test
   void bulkRowsSlowDownWhileSearchesWaitAndComeBackByDegrees() {
+    cluster.runShortOfCpu();
     boolean[] searchesWait = {true};
     reportSearches(20, () -> searchesWait[0]);
     startPeak();

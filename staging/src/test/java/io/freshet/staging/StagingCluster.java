@@ -266,6 +266,12 @@ final class StagingCluster {
     return world.node(NODES.get(node));
   }
 
+  /** Makes every node find its cores nearly all busy. */
+  void runShortOfCpu() {
+    NODES.forEach(id -> world.node(id).setShareTakenByItsHost(0.9));
+    world.runFor(Duration.ofSeconds(2));
+  }
+
   void crashAndRestart(int node) {
     SimulatedNode crashed = world.node(NODES.get(node));
     crashed.crash();

@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Thin writes to six shards from several gateways, in simulated time. */
 class WriteHubTest {
@@ -57,16 +59,21 @@ class WriteHubTest {
     assertThat(millis.getMax()).isLessThan(25);
   }
 
-  @Test
-  void writesOfManySourcesShareOneRoundInATickAndWaitForOnlyOne() {
+  @ParameterizedTest
+  @CsvSource({"true, 24, 30, 40", "false, 48, 55, 28"})
+  void writesOfManySourcesShareOneRoundInATickAndWaitForOnlyOne(
+      boolean isShortOfCpu, int least, int most, int meanMillis) {
+    if (isShortOfCpu) {
+      cluster.runShortOfCpu();
+    }
     startPeak();
     cluster.world.runFor(Duration.ofSeconds(1));
     roundsOfShard0.clear();
 
     cluster.world.runFor(Duration.ofSeconds(4));
 
-    assertThat(roundsOfShard0.size() / 4).isBetween(24, 30);
-    assertThat(millis.getAverage()).isLessThan(40);
+    assertThat(roundsOfShard0.size() / 4).isBetween(least, most);
+    assertThat(millis.getAverage()).isLessThan(meanMillis);
     assertThat(outcomes).containsOnly(Outcome.APPLIED);
     assertThat(wrongAnswers).isZero();
   }

@@ -95,7 +95,7 @@ public final class StagingClient implements Staging {
     this.router = new LeaderRouter(env, cluster, knownLeaders);
     this.sender = new WriteSender(router);
     this.routes = new HubRoutes(env, cluster, new WriteMerger(loop, sender));
-    new WriteHub(env, cluster, sender);
+    new WriteHub(env, sender);
     this.waitingSenders = new WaitingSenders(loop);
     this.settler = new TokenSettler(loop, cluster, this);
   }

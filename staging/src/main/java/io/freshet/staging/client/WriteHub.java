@@ -1,11 +1,11 @@
 package io.freshet.staging.client;
 
-import io.freshet.control.ClusterMap;
-import io.freshet.control.ClusterView;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.Workers;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.tick.Cadence;
 import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
@@ -25,16 +25,13 @@ import org.jspecify.annotations.Nullable;
  * no write is later for it. It keeps nothing that a sender could not send again. On the loop only.
  */
 final class WriteHub {
-  /** From so many shards and nodes on, the cost of rounds matters more than a tick of delay. */
-  private static final int FLEET = 16;
-
   private final Loop loop;
-  private final ClusterView cluster;
+  private final Workers workers;
   private final WriteSender sender;
   private final Map<Integer, Line> lines = new HashMap<>();
 
-  WriteHub(Environment env, ClusterView cluster, WriteSender sender) {
-    this.cluster = cluster;
+  WriteHub(Environment env, WriteSender sender) {
+    this.workers = env.workers();
     this.loop = env.loop();
     this.sender = sender;
     env.rpc().serve(StagingMethods.GATHER, (_, requests) -> gather(requests));
@@ -49,16 +46,9 @@ final class WriteHub {
         .thenApply(replies -> WriteReplies.newBuilder().addAllReplies(replies).build());
   }
 
-  private Duration longestWait() {
-    ClusterMap map = cluster.map();
-    return map != null && Math.min(map.shards().size(), map.nodes().size()) >= FLEET
-        ? CommitTick.LONG_TICK
-        : CommitTick.TICK;
-  }
-
   /** What waits for one shard. A source's requests keep their order. */
   private final class Line {
-    private final CommitTick tick = new CommitTick(loop.nanoTime());
+    private final CommitTick tick = new CommitTick(() -> Cadence.of(workers), loop.nanoTime());
     private final Map<String, JoinedWrites> lastOfSource = new HashMap<>();
     private final List<JoinedWrites> waiting = new ArrayList<>();
     private Loop.@Nullable Timer timer;
@@ -73,7 +63,7 @@ final class WriteHub {
       }
       CompletableFuture<WriteReply> reply = joined.add(request);
       long now = loop.nanoTime();
-      tick.arrived(request, longestWait(), now);
+      tick.arrived(request, now);
       long remaining = tick.remainingNanos(now);
       if (remaining == 0) {
         flush();

@@ -1,7 +1,7 @@
 package io.freshet.staging.leader;
 
 import io.freshet.runtime.Loop;
-import io.freshet.staging.tick.CommitTick;
+import io.freshet.staging.tick.Cadence;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,7 +21,7 @@ final class CutProofs {
 
   /** A shard that commits in each tick then never needs a read. */
   private static final long COMMIT_PERIOD_NANOS =
-      PERIOD_NANOS - CommitTick.LONG_TICK.plus(CommitTick.TICK).toNanos();
+      PERIOD_NANOS - 2 * Cadence.THRIFTY.tick().toNanos();
 
   private static final int MAX_NOTED = 150;
 

@@ -2,38 +2,27 @@ package io.freshet.staging.tick;
 
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Says when a shard's next entry is due. A round of commit, generation and release costs about the
- * same whatever it carries, so a busy shard makes one in each tick. Ticks are multiples of the
- * node's clock, so its shards share their fsyncs and messages.
+ * same whatever it carries, so a busy shard makes one in each tick of its {@link Cadence}. Ticks
+ * are multiples of the node's clock, so its shards share their fsyncs and messages.
  *
  * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
  * waits end in silence, since its writes are then few, or their senders wait for the answers.
  *
- * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it. In
- * a fleet it lets ticks pass while few changes wait and more are coming, up to a {@link
- * #LONG_TICK}.
+ * <p>Where a hub gathers the shard's writes, the hub keeps the tick, and the leader follows it.
  */
 public final class CommitTick {
-  public static final Duration TICK = Duration.ofMillis(40);
-
-  public static final Duration LONG_TICK = TICK.multipliedBy(3);
-
-  /** For a takedown or a delete that comes within a tick of another. A lone one does not wait. */
-  private static final Duration URGENT_TICK = TICK.dividedBy(2);
-
-  private static final Duration AWAITED_TICK = TICK.dividedBy(4);
-  private static final Duration HUB_MEMORY = LONG_TICK.plus(TICK);
+  private static final long AT_ONCE = 1;
+  private static final Duration HUB_MEMORY = Duration.ofMillis(160);
   private static final int FEW_SHARDS = 4;
 
   /** So much work outweighs the cost of its round. */
   private static final long BYTES_WORTH_A_ROUND = 128 << 10;
 
   public static final long CHANGES_WORTH_A_ROUND = 512;
-
-  /** With fewer in each tick, rounds are most of what a fleet pays for its changes. */
-  private static final long CHANGES_WORTH_A_TICK = 64;
 
   /** More than a request's worth go only when the pacer has seen time to spare. */
   private static final long PACED_ROWS_WORTH_A_ROUND = 300;
@@ -42,10 +31,14 @@ public final class CommitTick {
   private static final int FREE_ENTRIES_OF_AN_IDLE_SHARD = 16;
   private static final int MOST_FREE_ENTRIES = 256;
 
+  private final Supplier<Cadence> cadence;
+
   /** How many entries may still go without waiting. */
   private long freeEntries = FREE_ENTRIES_OF_AN_IDLE_SHARD;
 
-  private int freeAfterSilence = 1;
+  /** The first silence may be chance, so it frees none. */
+  private int freeAfterSilence;
+
   private long proposedAtNanos;
   private long urgentAtNanos;
   private long gatheredAtNanos;
@@ -53,10 +46,6 @@ public final class CommitTick {
   // Of what has come for the next entry.
   private boolean isDueSet;
   private long dueNanos;
-
-  /** The entry goes by this tick too, unless a further write puts it off. */
-  private long lullNanos;
-
   private long stepNanos;
   private long bytes;
   private long changes;
@@ -65,7 +54,8 @@ public final class CommitTick {
   private boolean waits;
   private long waitsSinceNanos;
 
-  public CommitTick(long nowNanos) {
+  public CommitTick(Supplier<Cadence> cadence, long nowNanos) {
+    this.cadence = cadence;
     this.proposedAtNanos = nowNanos;
     this.urgentAtNanos = nowNanos;
     this.gatheredAtNanos = nowNanos - HUB_MEMORY.toNanos();
@@ -74,30 +64,22 @@ public final class CommitTick {
 
   /** A live write has joined the queue. */
   public void arrived(WriteRequest request, long nowNanos) {
-    arrived(request, TICK, nowNanos);
-  }
-
-  /**
-   * @param longest {@link #TICK} or {@link #LONG_TICK}: the most that an ordinary write waits
-   */
-  public void arrived(WriteRequest request, Duration longest, long nowNanos) {
     arrivedAtNanos = nowNanos;
     bytes += request.getBatch().getSerializedSize();
     changes += request.getBatch().getCount();
-    boolean isLoneUrgent = request.getUrgent() > 0 && nowNanos - urgentAtNanos >= TICK.toNanos();
+    boolean isLoneUrgent = request.getUrgent() > 0 && nowNanos - urgentAtNanos >= tickNanos();
     urgentAtNanos = request.getUrgent() > 0 ? nowNanos : urgentAtNanos;
     if (request.getGathered() > 0) {
       gatheredAtNanos = nowNanos;
       // The others of its tick are right behind it, unless their rows are still being read.
-      dueAtNext(++gathered >= request.getGathered() ? Duration.ofNanos(1) : AWAITED_TICK, nowNanos);
+      dueAtNext(++gathered >= request.getGathered() ? AT_ONCE : tickNanos() / 4, nowNanos);
     } else if (isLoneUrgent
         || request.getCompares()
         || bytes >= BYTES_WORTH_A_ROUND
         || changes >= CHANGES_WORTH_A_ROUND) {
-      dueAtNext(Duration.ofNanos(1), nowNanos);
+      dueAtNext(AT_ONCE, nowNanos);
     } else {
-      Duration step = stepOf(request);
-      dueAtNext(step.equals(TICK) && changes < CHANGES_WORTH_A_TICK ? longest : step, nowNanos);
+      dueAtNext(stepOf(request), nowNanos);
     }
   }
 
@@ -109,13 +91,13 @@ public final class CommitTick {
   public void mayTakePaced(long rows, boolean isFanOut, long nowNanos) {
     boolean ridesAlong =
         rows < PACED_ROWS_WORTH_A_ROUND
-            && (nowNanos - arrivedAtNanos < 2 * TICK.toNanos() || followsHub(nowNanos));
-    dueAtNext(!ridesAlong ? Duration.ofNanos(1) : isFanOut ? AWAITED_TICK : TICK, nowNanos);
+            && (nowNanos - arrivedAtNanos < 2 * tickNanos() || followsHub(nowNanos));
+    dueAtNext(!ridesAlong ? AT_ONCE : isFanOut ? tickNanos() / 4 : tickNanos(), nowNanos);
   }
 
   /** How long the next entry should still wait; 0 if it should go now. */
   public long remainingNanos(long nowNanos) {
-    long remaining = Math.min(dueNanos - nowNanos, lullNanos - nowNanos);
+    long remaining = dueNanos - nowNanos;
     if (!isDueSet || freeEntries > 0 || remaining <= 0) {
       return 0;
     }
@@ -130,11 +112,11 @@ public final class CommitTick {
   public void proposed(long nowNanos) {
     freeEntries = Math.max(0, freeEntries - 1);
     long waited = waits ? nowNanos - waitsSinceNanos : 0;
-    if (waits && waited >= Math.min(stepNanos, TICK.toNanos()) / 2) {
-      boolean endedInSilence =
-          arrivedAtNanos - waitsSinceNanos < Math.min(waited, TICK.toNanos()) / 2;
+    if (waits && waited >= stepNanos / 2) {
+      boolean endedInSilence = arrivedAtNanos - waitsSinceNanos < Math.min(waited, tickNanos()) / 2;
       freeEntries = endedInSilence ? freeAfterSilence : 0;
-      freeAfterSilence = endedInSilence ? Math.min(MOST_FREE_ENTRIES, 4 * freeAfterSilence) : 1;
+      freeAfterSilence =
+          endedInSilence ? Math.clamp(8L * freeAfterSilence, 1, MOST_FREE_ENTRIES) : 0;
     }
     proposedAtNanos = nowNanos;
     isDueSet = false;
@@ -144,40 +126,44 @@ public final class CommitTick {
     gathered = 0;
   }
 
-  /** A write that spans many shards would hurry as many rounds. Connectors send such writes. */
-  private static Duration stepOf(WriteRequest request) {
+  /**
+   * Takedowns, deletes and writes whose sender waits for them get a part of the tick. One that
+   * spans many shards would hurry as many rounds, so it gains less. Connectors send such writes.
+   */
+  private long stepOf(WriteRequest request) {
     int awaited = request.getAwaitedShards();
     if ((awaited > 0 && awaited <= FEW_SHARDS) || request.getBatch().getChanges().isEmpty()) {
-      return AWAITED_TICK;
+      return tickNanos() / 4;
     }
-    return awaited > 0 || request.getUrgent() > 0 ? URGENT_TICK : TICK;
+    return awaited > 0 || request.getUrgent() > 0 ? tickNanos() / 2 : tickNanos();
+  }
+
+  private long tickNanos() {
+    return cadence.get().tick().toNanos();
   }
 
   private boolean followsHub(long nowNanos) {
     return nowNanos - gatheredAtNanos < HUB_MEMORY.toNanos();
   }
 
-  private static long next(Duration step, long nanos) {
-    return nanos + Math.floorMod(-nanos, step.toNanos());
-  }
-
-  private void dueAtNext(Duration step, long nowNanos) {
+  private void dueAtNext(long step, long nowNanos) {
     boolean followsHub = followsHub(nowNanos);
     if (followsHub) {
       freeEntries = 0;
     } else if (!isDueSet && freeEntries < FREE_ENTRIES_OF_AN_IDLE_SHARD) {
       // A busy shard's next write comes within the tick.
-      long idleTicks = (nowNanos - proposedAtNanos) / TICK.toNanos();
+      long idleTicks = (nowNanos - proposedAtNanos) / tickNanos();
       freeEntries =
           Math.min(
               FREE_ENTRIES_OF_AN_IDLE_SHARD, freeEntries + FREE_ENTRIES_PER_IDLE_TICK * idleTicks);
     }
-    long due = followsHub && step.equals(TICK) ? nowNanos + TICK.toNanos() : next(step, nowNanos);
+    // The hub's next requests will take it along, even if they come half a tick late.
+    boolean ridesWithHub = followsHub && step == tickNanos();
+    long due = nowNanos + (ridesWithHub ? 3 * step / 2 : Math.floorMod(-nowNanos, step));
     if (!isDueSet || due - dueNanos < 0) {
       isDueSet = true;
       dueNanos = due;
-      stepNanos = step.toNanos();
+      stepNanos = step;
     }
-    lullNanos = step.equals(LONG_TICK) ? next(TICK, nowNanos + TICK.toNanos() / 2) : dueNanos;
   }
 }

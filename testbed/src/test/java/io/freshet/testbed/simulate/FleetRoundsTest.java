@@ -15,18 +15,18 @@ class FleetRoundsTest {
   private static final int SECONDS = 3;
 
   @Test
-  void thinlySpreadChangesShareFewRounds() {
+  void thinlySpreadChangesShareOneRoundInATickAndAreSoonServed() {
     SteadyFleet fleet = new SteadyFleet(3 * SHARDS, 1, 625 * SHARDS, 24);
     double before = fsyncs(fleet);
     fleet.watchFor(Duration.ofSeconds(SECONDS));
 
-    assertThat(fleet.rounds.size() / SECONDS / SHARDS).isBetween(8, 11);
-    assertThat(fleet.messages.size() / SECONDS / SHARDS).isLessThan(230);
+    assertThat(fleet.rounds.size() / SECONDS / SHARDS).isBetween(48, 54);
+    assertThat(fleet.messages.size() / SECONDS / SHARDS).isLessThan(820);
     assertThat((fsyncs(fleet) - before) / fleet.rounds.size()).isBetween(2.9, 3.4);
 
     fleet.timesChanges = true;
     fleet.watchFor(Duration.ofSeconds(1));
-    assertThat(fleet.stalest).isBetween(Duration.ofMillis(1), Duration.ofMillis(170));
+    assertThat(fleet.stalest).isBetween(Duration.ofMillis(1), Duration.ofMillis(70));
   }
 
   @ParameterizedTest
