@@ -315,6 +315,11 @@ public final class QueryCoordinator {
         .thenApply(pages -> Streams.zip(requests.stream(), pages.stream(), Answer::new).toList());
   }
 
+  /** What {@code now} means in a search that begins now. */
+  public long presentMillis() {
+    return present.getAsLong();
+  }
+
   public RankingChanges rankings() {
     return rankings;
   }

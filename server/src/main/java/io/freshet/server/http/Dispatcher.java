@@ -66,11 +66,16 @@ final class Dispatcher {
         routing -> refuse(routing, ErrorCode.INVALID, "the URL or the Host header is malformed"));
     router.errorHandler(
         404,
-        routing ->
+        routing -> {
+          if (OpenSearchErrors.areFor(routing.request())) {
+            send(routing.request(), OpenSearchErrors.unsupported(routing.request()));
+          } else {
             refuse(
                 routing,
                 ErrorCode.NOT_FOUND,
-                Names.unknown("path", String.valueOf(routing.request().path()), paths)));
+                Names.unknown("path", String.valueOf(routing.request().path()), paths));
+          }
+        });
     router.errorHandler(405, routing -> refuseMethod(routing.request()));
     router.errorHandler(
         500,
@@ -104,7 +109,8 @@ final class Dispatcher {
       answered.whenCompleteAsync(
           (reply, failure) -> {
             trace.sign(request);
-            int status = send(request, memory, failure == null ? reply : Refusal.replyTo(failure));
+            int status =
+                send(request, memory, failure == null ? reply : errorFor(request, failure));
             timers
                 .apply(status)
                 .record(System.nanoTime() - trace.beganNanos(), TimeUnit.NANOSECONDS);
@@ -169,7 +175,17 @@ final class Dispatcher {
     }
   }
 
+  private static Reply errorFor(HttpServerRequest request, Throwable failure) {
+    return OpenSearchErrors.areFor(request)
+        ? OpenSearchErrors.reply(Refusal.of(failure))
+        : Refusal.replyTo(failure);
+  }
+
   private void refuseMethod(HttpServerRequest request) {
+    if (OpenSearchErrors.areFor(request)) {
+      send(request, OpenSearchErrors.unsupported(request));
+      return;
+    }
     String path = String.valueOf(request.path());
     String allowed =
         routes.stream()
@@ -197,7 +213,7 @@ final class Dispatcher {
       new ReplySender(request, memory).send(reply);
       return reply.status();
     } catch (RuntimeException e) {
-      Reply error = Refusal.replyTo(e);
+      Reply error = errorFor(request, e);
       new ReplySender(request, memory).send(error);
       return error.status();
     }

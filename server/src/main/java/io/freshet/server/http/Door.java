@@ -1,14 +1,20 @@
 package io.freshet.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.io.BaseEncoding;
 import com.google.common.net.InetAddresses;
 import io.freshet.model.config.Names;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Keys;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Decides who a request is from. The future fails with a {@link Refusal} if that is nobody. */
@@ -19,7 +25,8 @@ public interface Door {
   static Door withKeys(Keys keys) {
     String scheme = "Bearer ";
     return (route, request) -> {
-      String header = request.getHeader("Authorization");
+      String given = request.getHeader("Authorization");
+      String header = given != null && OpenSearchErrors.areFor(request) ? asBearer(given) : given;
       if (header == null || !header.regionMatches(true, 0, scheme, 0, scheme.length())) {
         return failedFuture(
             new Refusal(
@@ -58,6 +65,24 @@ public interface Door {
       }
       return completedFuture(Grant.LOOPBACK);
     };
+  }
+
+  /**
+   * OpenSearch's and Elastic's clients send a key as the password of {@code Basic}, or after {@code
+   * ApiKey}, either alone or in base64 behind an id and a colon.
+   */
+  private static String asBearer(String header) {
+    List<String> parts = Splitter.on(' ').omitEmptyStrings().splitToList(header);
+    if (parts.size() != 2
+        || !List.of("basic", "apikey").contains(Ascii.toLowerCase(parts.getFirst()))) {
+      return header;
+    }
+    BaseEncoding base64 = BaseEncoding.base64();
+    String pair =
+        base64.canDecode(parts.getLast()) ? new String(base64.decode(parts.getLast()), UTF_8) : "";
+    boolean isPair =
+        pair.contains(":") && CharMatcher.ascii().matchesAllOf(pair.substring(pair.indexOf(':')));
+    return "Bearer " + (isPair ? pair.substring(pair.indexOf(':') + 1) : parts.getLast());
   }
 
   private static boolean namesLoopback(String authority) {

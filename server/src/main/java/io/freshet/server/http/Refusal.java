@@ -30,25 +30,31 @@ public final class Refusal extends RuntimeException {
    * each the stack trace with which a future passes a failure on.
    */
   public static Reply replyTo(Throwable failure) {
+    return of(failure).toReply();
+  }
+
+  public static Refusal of(Throwable failure) {
     Throwable cause = Futures.cause(failure);
     String message = String.valueOf(cause.getMessage());
-    Refusal refusal =
-        switch (cause) {
-          case Refusal given -> given;
-          case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
-          case ForbiddenReadException _ -> new Refusal(ErrorCode.FORBIDDEN, message);
-          case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
-          case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
-          case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");
-          case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
-          case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
-          default -> {
-            LOG.error("A request failed unexpectedly", cause);
-            yield new Refusal(
-                ErrorCode.INTERNAL, "an unexpected error; the node's log has the details");
-          }
-        };
-    return refusal.toReply();
+    return switch (cause) {
+      case Refusal given -> given;
+      case InvalidInputException _ -> new Refusal(ErrorCode.INVALID, message);
+      case ForbiddenReadException _ -> new Refusal(ErrorCode.FORBIDDEN, message);
+      case CutTimeoutException _ -> new Refusal(ErrorCode.TIMEOUT, message);
+      case OverloadedException _ -> new Refusal(ErrorCode.THROTTLED, message);
+      case CancellationException _ -> new Refusal(ErrorCode.TOO_SLOW, "the client has left");
+      case UnavailableException _ -> new Refusal(ErrorCode.UNAVAILABLE, message);
+      case HttpException _ -> new Refusal(ErrorCode.INVALID, "the URL is malformed");
+      default -> {
+        LOG.error("A request failed unexpectedly", cause);
+        yield new Refusal(
+            ErrorCode.INTERNAL, "an unexpected error; the node's log has the details");
+      }
+    };
+  }
+
+  public ErrorCode code() {
+    return code;
   }
 
   Reply toReply() {

@@ -14,6 +14,7 @@ import io.freshet.server.routes.admin.ReleaseRoutes;
 import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;
 import io.freshet.server.routes.admin.UpgradeRoutes;
+import io.freshet.server.routes.opensearch.OpenSearchRoutes;
 import io.freshet.server.routes.read.ExplainRoutes;
 import io.freshet.server.routes.read.FeedRoutes;
 import io.freshet.server.routes.read.QueryRoutes;
@@ -70,6 +71,7 @@ public final class Api {
       List<Route> gateway = new ArrayList<>(router.plain());
       ofCluster(backends, keys).forEach(route -> gateway.add(commands.guarded(route)));
       gateway.addAll(router.named());
+      gateway.addAll(new OpenSearchRoutes(backends).routes());
       gateway.forEach(route -> routes.add(route.provided(warmUp::admit)));
       routes.addAll(BundledFiles.routes());
     }

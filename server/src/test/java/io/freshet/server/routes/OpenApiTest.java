@@ -53,6 +53,8 @@ class OpenApiTest {
             .stream()
             // The file describes these once, at their plain paths.
             .filter(route -> !route.path().startsWith("/v1/collections/{collection}/"))
+            // OpenSearch's own description holds for these.
+            .filter(route -> !route.path().startsWith("/es"))
             .map(OpenApiTest::describe)
             .toList();
     List<String> described = new ArrayList<>();

@@ -47,10 +47,15 @@ public final class Summary {
     return tally.getMostLeftOut() - bucket.getRuledOut();
   }
 
-  /** It is NaN if there is no value to take it from. */
+  /** Of no values, the lowest is infinity, the highest its opposite, and the mean is NaN. */
   public static double figure(Aggregation aggregation, Figures figures, BucketOrder.By which) {
     if (figures.getCount() == 0) {
-      return which == BucketOrder.By.VALUE_COUNT || which == BucketOrder.By.SUM ? 0 : Double.NaN;
+      return switch (which) {
+        case MIN -> Double.POSITIVE_INFINITY;
+        case MAX -> Double.NEGATIVE_INFINITY;
+        case AVG -> Double.NaN;
+        default -> 0;
+      };
     }
     return switch (which) {
       case MIN -> numberOf(aggregation, figures.getMin());

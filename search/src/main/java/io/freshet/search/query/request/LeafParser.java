@@ -1,5 +1,6 @@
 package io.freshet.search.query.request;
 
+import com.google.common.collect.Lists;
 import io.freshet.model.config.Configuration;
 import io.freshet.search.index.text.NormalText;
 import io.freshet.search.index.text.Token;
@@ -32,7 +33,13 @@ public final class LeafParser {
 
   /** How many words a leaf makes of a text, which its {@code at_least} counts. */
   public static int wordsIn(String text) {
-    return new TypedText(new NormalText(text).text(), List.of()).size();
+    return wordsOf(text).size();
+  }
+
+  /** Those words, each as it was typed. */
+  public static List<String> wordsOf(String text) {
+    return Lists.transform(
+        new TypedText(new NormalText(text).text(), List.of()).tokens(), Token::spelling);
   }
 
   Words words(Input node) {

@@ -13,7 +13,6 @@ import io.freshet.search.query.wire.SortKey;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads what orders the hits: boosts, sort keys, pins, collapsing and the second stage. */
 final class RankingParser {
@@ -157,8 +156,13 @@ final class RankingParser {
     SortKey.Builder parsed =
         SortKey.newBuilder()
             .setDescending(key.optional("order").map(RankingParser::isDescending).orElse(false));
+    if (key.optional("missing")
+        .map(at -> at.oneOf(List.of("first", "last")).equals("first"))
+        .orElse(false)) {
+      parsed.setMissingFirst(true);
+    }
     if (key.optional("from").isPresent()) {
-      key.withKeys(List.of("field", "order", "from", "unit_meters"));
+      key.withKeys(List.of("field", "order", "from", "unit_meters", "missing"));
       double unit = key.optional("unit_meters").map(Input::number).orElse(1.0);
       if (unit < 1e-6) {
         throw key.refuse("'unit_meters' must be above 0");
@@ -184,11 +188,7 @@ final class RankingParser {
     parsed
         .setByLast(isKeyword && byHighest != parsed.getDescending())
         .setInMillis(parsed.getIsTimestamp() && key.flag("whole_millis"));
-    if (key.optional("missing")
-        .map(at -> at.oneOf(List.of("first", "last")))
-        .equals(Optional.of("first"))) {
-      parsed.setMissingFirst(true);
-    }
+
     key.optional("missing_as")
         .ifPresent(value -> {
           if (isKeyword) {

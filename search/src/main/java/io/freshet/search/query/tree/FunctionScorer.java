@@ -111,8 +111,7 @@ public final class FunctionScorer implements Scorer {
       return -1;
     }
     double number = isThere ? numberOf(function, stored) : function.getMissing();
-    double value = curved(function.getCurve(), function.getFactor() * number);
-    return value > 0 ? Math.min(value, Float.MAX_VALUE) : 0;
+    return curved(function.getCurve(), function.getFactor() * number);
   }
 
   private static double numberOf(ScoreFunction function, long stored) {
@@ -139,18 +138,21 @@ public final class FunctionScorer implements Scorer {
     };
   }
 
-  private static double curved(ScoreFunction.Curve curve, double value) {
-    return switch (curve) {
-      case LOG -> StrictMath.log10(value);
-      case LOG1P -> StrictMath.log10(value + 1);
-      case LOG2P -> StrictMath.log10(value + 2);
-      case LN -> StrictMath.log(value);
-      case LN1P -> StrictMath.log1p(value);
-      case LN2P -> StrictMath.log1p(value + 1);
-      case SQUARE -> value * value;
-      case SQRT -> Math.sqrt(value);
-      case RECIPROCAL -> 1 / value;
-      default -> value;
-    };
+  /** What would be negative, or no number, is 0. */
+  public static double curved(ScoreFunction.Curve curve, double value) {
+    double result =
+        switch (curve) {
+          case LOG -> StrictMath.log10(value);
+          case LOG1P -> StrictMath.log10(value + 1);
+          case LOG2P -> StrictMath.log10(value + 2);
+          case LN -> StrictMath.log(value);
+          case LN1P -> StrictMath.log1p(value);
+          case LN2P -> StrictMath.log1p(value + 1);
+          case SQUARE -> value * value;
+          case SQRT -> Math.sqrt(value);
+          case RECIPROCAL -> 1 / value;
+          default -> value;
+        };
+    return result > 0 ? Math.min(result, Float.MAX_VALUE) : 0;
   }
 }

@@ -23,7 +23,7 @@ import tools.jackson.core.JsonGenerator;
  * Logs searches that were slow or failed, each as one line of JSON. A flood is counted, and costs
  * only a few lines a second. Any thread may call.
  */
-final class SearchLog {
+public final class SearchLog {
   private static final Logger LOG = LoggerFactory.getLogger(SearchLog.class);
   private static final long SLOW_MICROS = 1000 * Long.getLong("freshet.slowSearchMillis", 1000);
   private static final int LINES_A_SECOND = 5;
@@ -62,7 +62,7 @@ final class SearchLog {
   private final Kind refused = new Kind("Refused");
   private final Kind failed = new Kind("Failed");
 
-  void answered(Call call, byte[] body, List<SearchResult> results) {
+  public void answered(Call call, byte[] body, List<SearchResult> results) {
     long micros = call.trace().microsSoFar();
     if (micros >= SLOW_MICROS) {
       write(
@@ -84,7 +84,7 @@ final class SearchLog {
     return error;
   }
 
-  private void failed(Call call, byte[] body, int status, Throwable failure) {
+  public void failed(Call call, byte[] body, int status, Throwable failure) {
     write(
         status < 500 && status != 408 ? refused : failed,
         call,

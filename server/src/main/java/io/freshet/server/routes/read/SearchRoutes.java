@@ -21,6 +21,7 @@ import io.freshet.server.security.Permission;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -38,7 +39,7 @@ public final class SearchRoutes {
   /**
    * @param staleness as it was before the searches began
    */
-  record Found(List<SearchResult> results, Staleness staleness) {}
+  public record Found(List<SearchResult> results, Staleness staleness) {}
 
   private final Backend backend;
   private final @Nullable CursorSeal seal;
@@ -86,7 +87,7 @@ public final class SearchRoutes {
     return completedFuture(body)
         .thenApply(query -> openCursors(query, count))
         .thenCompose(query -> spellFilters(query, count))
-        .thenCompose(query -> search(call, query, count))
+        .thenCompose(query -> search(call, query, count, sight -> run(call, query, sight, count)))
         .thenCompose(found ->
             hasAggregations(found)
                 ? CompletableFuture.supplyAsync(() -> summarized(found), call.eventLoop())
@@ -146,14 +147,31 @@ public final class SearchRoutes {
             .thenApply(_ -> query);
   }
 
-  private CompletableFuture<Found> search(Call call, JsonNode query, Count count) {
+  /**
+   * For another API, whose request may be several searches. Their aggregations are not summarized.
+   *
+   * @param run makes the search, once the checks have passed
+   */
+  public CompletableFuture<Found> findOne(
+      Call call, JsonNode query, Function<Sight, CompletableFuture<SearchResult>> run) {
+    backend.requireOpenToViewers();
+    return spellFilters(query, Count.ONE)
+        .thenCompose(
+            _ -> search(call, query, Count.ONE, sight -> run.apply(sight).thenApply(List::of)));
+  }
+
+  private CompletableFuture<Found> search(
+      Call call,
+      JsonNode query,
+      Count count,
+      Function<Sight, CompletableFuture<List<SearchResult>>> run) {
     Staleness staleness = backend.staleness();
     requireFreshEnough(query, staleness);
     if (count == Count.SEVERAL) {
       SearchGroup.bodies(query).forEach(one -> requireFreshEnough(one, staleness));
     }
     return new MapProof(backend.view(), backend.admin())
-        .guard(() -> backend.sightOf(call).thenCompose(sight -> run(call, query, sight, count)))
+        .guard(() -> backend.sightOf(call).thenCompose(run))
         .thenCompose(backend::ifStillOpenToViewers)
         .thenApply(results ->
             new Found(results.stream().map(this::sealed).toList(), staleness.until(backend.map())));
