@@ -1,6 +1,5 @@
 package io.freshet.search.index;
 
-import io.freshet.model.ByteReader;
 import io.freshet.runtime.level.ByLevel;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
@@ -33,10 +32,15 @@ final class CheckpointFile {
   private CheckpointFile() {}
 
   /**
-   * The progress, and what each part wrote about its files. Null if the folder has no checkpoint,
-   * or one from before the oldest level of this release.
+   * @param description the progress, and what each part wrote about its files
+   * @param usedFilters as {@link UsedFilters} writes them. Release 0.6.0 neither writes nor reads
+   *     these
    */
-  static @Nullable ByteReader read(Path folder) throws IOException {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Content(byte[] description, byte[] usedFilters) {}
+
+  /** Null if the folder has no checkpoint, or one from before the oldest level of this release. */
+  static @Nullable Content read(Path folder) throws IOException {
     if (!Files.exists(folder.resolve(NAME))) {
       return null;
     }
@@ -47,21 +51,24 @@ final class CheckpointFile {
       in.seek(CodecUtil.headerLength(FORMAT));
       byte[] description = new byte[in.readVInt()];
       in.readBytes(description, 0, description.length);
-      return new ByteReader(description);
+      byte[] usedFilters =
+          new byte[(int) (in.length() - in.getFilePointer() - CodecUtil.footerLength())];
+      in.readBytes(usedFilters, 0, usedFilters.length);
+      return new Content(description, usedFilters);
     } catch (IndexFormatTooOldException e) {
       LOG.info("The index in {} is from an earlier release, and is built anew", folder);
       return null;
     }
   }
 
-  static void write(Path folder, byte[] description, int level) throws IOException {
+  static void write(Path folder, Content content, int level) throws IOException {
     Files.deleteIfExists(folder.resolve(UNFINISHED));
     try (Directory directory = new MMapDirectory(folder)) {
       try (IndexOutput out = NewFile.create(folder.resolve(UNFINISHED))) {
         CodecUtil.writeHeader(out, FORMAT, WRITTEN.at(level));
-        out.writeVInt(description.length);
-        out.writeBytes(description, description.length);
-
+        out.writeVInt(content.description().length);
+        out.writeBytes(content.description(), content.description().length);
+        out.writeBytes(content.usedFilters(), content.usedFilters().length);
         CodecUtil.writeFooter(out);
       }
 

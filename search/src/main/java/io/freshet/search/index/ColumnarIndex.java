@@ -46,7 +46,10 @@ final class ColumnarIndex implements ShardIndex {
    */
   private static final int CHANGES_THAT_ARE_DUE = 10_000;
 
-  /** One that writes most pages waits until a good share of the items may have changed. */
+  /** One that writes most pages, as after a large merge, waits so long. */
+  private static final Duration GAP_OF_WHOLE_CHECKPOINTS = Duration.ofSeconds(30);
+
+  /** In a load it waits until a good share of the items may have changed. */
   private static final int ITEMS_PER_CHANGE_THAT_IS_DUE = 8;
 
   /** Files that were given up stay on the disk until a checkpoint no longer names them. */
@@ -121,7 +124,8 @@ final class ColumnarIndex implements ShardIndex {
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
     this.folder = folder;
-    ByteReader description = CheckpointFile.read(folder);
+    CheckpointFile.Content saved = CheckpointFile.read(folder);
+    ByteReader description = saved == null ? null : new ByteReader(saved.description());
     if (description == null) {
       IOUtils.rm(folder);
     }
@@ -172,6 +176,9 @@ final class ColumnarIndex implements ShardIndex {
                 : null;
       }
       fields.extendTo(configuration);
+      if (saved != null) {
+        fields.prepareFor(saved.usedFilters(), node.nanoTime.getAsLong());
+      }
     } catch (IOException | RuntimeException | InternalError e) {
       IOUtils.closeWhileHandlingException(this::closeParts);
       throw e;
@@ -340,6 +347,11 @@ final class ColumnarIndex implements ShardIndex {
         && (changesSinceCheckpoint > CHANGES_THAT_ARE_DUE || freed > 0)) {
       return true;
     }
+    if (changesSinceCheckpoint > CHANGES_THAT_ARE_DUE
+        && waited >= GAP_OF_WHOLE_CHECKPOINTS.toNanos()
+        && !columnFiles.isGrowing()) {
+      return true;
+    }
     return changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE
         || freed > LEAST_FILES_WORTH_A_CHECKPOINT + columns.items() / ITEMS_PER_FILE_THAT_IS_DUE
         || (changesSinceCheckpoint + freed > 0 && waited >= MOST_CHECKPOINT_GAP.toNanos());
@@ -358,6 +370,7 @@ final class ColumnarIndex implements ShardIndex {
     if (inherited != null) {
       inherited.checkpoint(parts);
     }
+    var content = new CheckpointFile.Content(parts.toByteArray(), fields.usedFilters());
     Job<byte[]> job =
         Job.start(
             node.lanes.checkpoints(),
@@ -365,7 +378,7 @@ final class ColumnarIndex implements ShardIndex {
               saving.write().run();
               saving.snapshot().release();
               saveRecords.run();
-              CheckpointFile.write(folder, parts.toByteArray(), node.level.getAsInt());
+              CheckpointFile.write(folder, content, node.level.getAsInt());
               return Files.readAllBytes(folder.resolve(CheckpointFile.NAME));
             });
     return new Checkpoint(saving.snapshot().number(), namedFiles(), job);

@@ -165,7 +165,8 @@ final class FieldIndexes implements Closeable {
   void open(@Nullable ByteReader saved, Configuration configuration, RecordStore records)
       throws IOException {
     text.weigh(IndexedField.weights(configuration));
-    BitSet lostText = text.open(saved, this::audience);
+    BitSet lostText = text.open(saved);
+    hidden.forEachUsedStretch(this::hideDocuments);
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       IndexedField field = IndexedField.readFrom(requireNonNull(saved));
       FieldRef ref = field.ref();
@@ -178,6 +179,26 @@ final class FieldIndexes implements Closeable {
         lostText,
         textGroups,
         (ordinal, record) -> indexText(ordinal, TextChange.SHORT_FIELDS, record::codedValue));
+  }
+
+  private void hideDocuments(int first, long[] audiences, int count) {
+    for (int i = 0; i < count; i++) {
+      if (audiences[i] != 0 && hasDocument(first + i)) {
+        text.show(first + i, AUDIENCES.get((int) audiences[i]));
+      }
+    }
+  }
+
+  /** Names the filters that searches have been using, for {@link #prepareFor}. */
+  byte[] usedFilters() {
+    return UsedFilters.write(filters.keptTests(), space.columns());
+  }
+
+  /** Finds at once what those searches will want. Call it once, before any view. */
+  void prepareFor(byte[] usedFilters, long nowNanos) {
+    filters.keepAtOnce(
+        UsedFilters.read(usedFilters, space.columns(), numbers.values()), text, nowNanos);
+    vectors.divideAtOnceBy(sections.filtered());
   }
 
   void checkpoint(ByteWriter out) {

@@ -2,6 +2,7 @@ package io.freshet.search.index;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Ints;
 import io.freshet.search.index.column.Column;
@@ -167,6 +168,26 @@ final class FilterCache {
     return view;
   }
 
+  /** Those that it keeps or is finding. */
+  Collection<ColumnTest> keptTests() {
+    return kept.keySet();
+  }
+
+  /** Finds some tests' docs in one step, for an index that keeps none and serves nobody yet. */
+  void keepAtOnce(List<ColumnTest> tests, TextIndex text, long nowNanos) {
+    List<SegmentView> segments = catchUp(text);
+    List<ColumnTest> chosen = tests.stream().distinct().limit(MAX_TESTS).toList();
+    for (List<ColumnTest> some : Lists.partition(chosen, PassedTests.MOST)) {
+      some.forEach(test -> keep(new Kept(test, nowNanos)));
+      PassedTests passed = new PassedTests(some, columns.items());
+      for (SegmentView segment : segments) {
+        passed.addTo(coming.stream().map(one -> one.in(segment.id())).toList(), segment);
+        fillWords(segment, 0, segment.maxDoc(), text.locations());
+      }
+      publishComing();
+    }
+  }
+
   /** How many tests it has given to views. */
   long added() {
     return added;
@@ -291,7 +312,8 @@ final class FilterCache {
         // A step ends with a whole word of bits.
         int to =
             Math.min(segment.maxDoc(), (from + Math.max(0, most - found) + Long.SIZE) & -Long.SIZE);
-        findDocs(segment, from, to, locations);
+        test(coming, segment, from, to);
+        fillWords(segment, from, to, locations);
         found += to - from;
         if (to < segment.maxDoc()) {
           unfound.put(segment.id(), to);
@@ -300,10 +322,14 @@ final class FilterCache {
         unfound.remove(segment.id());
       }
     }
+    publishComing();
+    return found;
+  }
+
+  private void publishComing() {
     added += coming.size();
     coming.clear();
     number();
-    return found;
   }
 
   /** The first wanted test and others of its columns become those that are coming. */
@@ -354,8 +380,7 @@ final class FilterCache {
     return kept.size() < MAX_TESTS;
   }
 
-  private void findDocs(SegmentView segment, int from, int to, Column locations) {
-    test(coming, segment, from, to);
+  private void fillWords(SegmentView segment, int from, int to, Column locations) {
     for (Kept one : coming) {
       DocBits.Builder docs = one.in(segment.id());
       for (int base = from; base < to; base += Long.SIZE) {

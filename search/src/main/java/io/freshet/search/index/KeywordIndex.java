@@ -169,6 +169,6 @@ final class KeywordIndex {
     for (int left = saved == null ? 0 : saved.varint32(); left > 0; left--) {
       addCommon(requireNonNull(saved).string());
     }
-    return rare.open(saved, _ -> Audience.ALL);
+    return rare.open(saved);
   }
 }

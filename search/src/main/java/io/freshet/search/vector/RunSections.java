@@ -35,12 +35,28 @@ final class RunSections {
       SlotSections known = filled.get(run);
       if (chosen != null && left > 0 && (known == null || known.isWorn())) {
         SlotSections next = filling.computeIfAbsent(run, SlotSections::new);
-        left -= next.fill(chosen, left);
+        left -= next.fill(ordinal -> SlotSections.sectionOf(chosen.get(ordinal)), left);
         if (next.isFilled()) {
           filling.remove(run);
           filled.put(run, next);
         }
       }
+    }
+  }
+
+  /** It first reads all masks in order, into an array that is small enough to be read at random. */
+  void fillAtOnce(Column chosen, int items, List<Run> runs) {
+    masks = chosen;
+    byte[] ofItems = new byte[items];
+    chosen.forEachStretch((first, values, count) -> {
+      for (int i = 0; i < count; i++) {
+        ofItems[first + i] = SlotSections.sectionOf(values[i]);
+      }
+    });
+    for (Run run : runs) {
+      SlotSections sections = new SlotSections(run);
+      sections.fill(ordinal -> ofItems[ordinal], run.size());
+      filled.put(run, sections);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.freshet.search.vector;
 
-import io.freshet.search.index.column.Column;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The section of each slot's item in one {@link Run}, so that a search whose filter passes few
@@ -20,6 +20,7 @@ final class SlotSections {
   /** Of the items that have no value. Only a search whose highest bit is set can want them. */
   private static final int VACANT = Long.SIZE - 1;
 
+  private static final byte STRAY = -1;
   private static final int SECTION_BITS = 6;
 
   /** It is made anew once one slot in so many has changed its section. */
@@ -57,30 +58,45 @@ final class SlotSections {
     return moved > run.size() / SLOTS_PER_MOVE;
   }
 
-  /** Notes the sections of about so many more slots, and says of how many. */
-  int fill(Column masks, int most) {
+  /** The section of an item with this mask, or {@link #STRAY}. */
+  static byte sectionOf(long mask) {
+    // The highest bit of a mask stands for many values.
+    if (Long.bitCount(mask) > 1 || mask < 0) {
+      return STRAY;
+    }
+    return (byte) (mask == 0 ? VACANT : Long.numberOfTrailingZeros(mask));
+  }
+
+  /**
+   * Notes the sections of about so many more slots, and says of how many.
+   *
+   * @param sections gives an item's {@link #sectionOf}
+   */
+  int fill(IntUnaryOperator sections, int most) {
     int first = filled;
-    long[] read = new long[Long.SIZE];
+    int[] read = new int[Long.SIZE];
     while (!isFilled() && filled - first < most) {
-      int count = Math.min(Long.SIZE, run.size() - filled);
-      // A loop of its own, so that its cache misses overlap.
-      for (int i = 0; i < count; i++) {
-        read[i] = masks.get(Sketch.ordinal(run.label(filled + i)));
-      }
-      for (int i = 0; i < count; i++) {
-        note(filled++, read[i]);
-      }
+      fillWord(sections, read);
     }
     return filled - first;
   }
 
-  private void note(int slot, long mask) {
-    // The highest bit of a mask stands for many values.
-    if (Long.bitCount(mask) > 1 || mask < 0) {
+  private void fillWord(IntUnaryOperator sections, int[] read) {
+    int count = Math.min(Long.SIZE, run.size() - filled);
+    // A loop of its own, so that its cache misses overlap.
+    for (int i = 0; i < count; i++) {
+      read[i] = sections.applyAsInt(Sketch.ordinal(run.label(filled + i)));
+    }
+    for (int i = 0; i < count; i++) {
+      note(filled++, read[i]);
+    }
+  }
+
+  private void note(int slot, int section) {
+    if (section == STRAY) {
       addStray(slot);
       return;
     }
-    int section = mask == 0 ? VACANT : Long.numberOfTrailingZeros(mask);
     sizes[section]++;
     for (int bit = 0; bit < SECTION_BITS; bit++) {
       words[slot / Long.SIZE * SECTION_BITS + bit] |= (section >>> bit & 1L) << slot;

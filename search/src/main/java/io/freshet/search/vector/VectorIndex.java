@@ -98,14 +98,21 @@ public final class VectorIndex implements Closeable {
   public BitSet lost(FieldRef field) {
     BitSet lost = new BitSet();
     Column column = locations(field);
-    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
-      long location = column.get(ordinal);
-      if (location != Location.NONE
-          && !store(field, Location.width(location)).isDurable(Location.position(location))) {
-        column.set(ordinal, Location.NONE);
-        lost.set(ordinal);
+    column.forEachUsedStretch((first, places, count) -> {
+      VectorStore store = null;
+      for (int i = 0; i < count; i++) {
+        if (places[i] == Location.NONE) {
+          continue;
+        }
+        if (store == null || store.width() != Location.width(places[i])) {
+          store = store(field, Location.width(places[i]));
+        }
+        if (!store.isDurable(Location.position(places[i]))) {
+          column.set(first + i, Location.NONE);
+          lost.set(first + i);
+        }
       }
-    }
+    });
     return lost;
   }
 
@@ -138,6 +145,13 @@ public final class VectorIndex implements Closeable {
    */
   public void divideBy(@Nullable Column masks) {
     sections.upkeep(masks, runs());
+  }
+
+  /** The same for all runs in one step, which suits an index that serves nobody yet. */
+  public void divideAtOnceBy(@Nullable Column masks) {
+    if (masks != null) {
+      sections.fillAtOnce(masks, space.columns().items(), runs());
+    }
   }
 
   /** The heap that it takes for its items. */

@@ -204,10 +204,14 @@ final class VectorStore implements Closeable {
     }
     next = runs.getLast().end;
     startLogAt(next);
-    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
-      long location = locations.get(ordinal);
-      if (Location.width(location) == width && isDurable(Location.position(location))) {
-        runs.get(runAt(runs, Location.position(location))).current++;
+    locations.forEachUsedStretch((_, values, count) -> countCurrent(values, count));
+  }
+
+  private void countCurrent(long[] places, int count) {
+    for (int i = 0; i < count; i++) {
+      long position = Location.position(places[i]);
+      if (Location.width(places[i]) == width && isDurable(position)) {
+        runOf(position).current++;
       }
     }
   }
@@ -218,6 +222,10 @@ final class VectorStore implements Closeable {
       run++;
     }
     return run;
+  }
+
+  int width() {
+    return width;
   }
 
   List<Run> runs() {

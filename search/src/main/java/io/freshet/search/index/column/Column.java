@@ -63,6 +63,36 @@ public final class Column {
     }
   }
 
+  /** Takes the values of so many items in a row. It may change those items in the column. */
+  public interface Stretch {
+    void accept(int first, long[] values, int count);
+  }
+
+  /** Gives the writer every item's latest value in order, far sooner than {@link #get} would. */
+  public void forEachStretch(Stretch stretch) {
+    forEachStretch(stretch, 0);
+  }
+
+  /** The same, but it leaves out stretches whose values are all 0. */
+  public void forEachUsedStretch(Stretch stretch) {
+    forEachStretch(stretch, 1);
+  }
+
+  private void forEachStretch(Stretch stretch, int leastValues) {
+    long[] values = new long[PAGE_SIZE];
+    for (int number = 0; number < pages.length; number++) {
+      if (valueCounts[number] >= leastValues) {
+        Page.readAll(pages[number], values);
+        int first = number << PAGE_BITS;
+        stretch.accept(first, values, Math.min(PAGE_SIZE, owner.items() - first));
+      }
+    }
+  }
+
+  int id() {
+    return id;
+  }
+
   private static long pageOf(long[] pages, int ordinal) {
     return pages[ordinal >>> PAGE_BITS];
   }
@@ -192,9 +222,9 @@ public final class Column {
     pages = grown;
   }
 
-  /** Takes a page in place of an empty one. */
-  void restore(int number, long page) {
-    valueCounts[number] = (short) Page.count(page);
+  /** Takes a page with so many values that are not 0, in place of an empty one. */
+  void restore(int number, long page, int values) {
+    valueCounts[number] = (short) values;
     if (valueCounts[number] > 0) {
       pagesWithValues++;
       replace(number, page);

@@ -11,7 +11,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -35,9 +34,9 @@ import org.apache.lucene.util.IOConsumer;
  * thousands by the time that its page is written.
  */
 public final class ColumnFormat {
-  private static final int SPARSE = 0;
-  private static final int NARROW = 1;
-  private static final int DENSE = 2;
+  static final int SPARSE = 0;
+  static final int NARROW = 1;
+  static final int DENSE = 2;
 
   private ColumnFormat() {}
 
@@ -166,88 +165,18 @@ public final class ColumnFormat {
     List<Column> byId = List.copyOf(columns.byName().values());
     ChangedCells.replay(in, byId, filled);
     List<Column> written = byId.subList(0, in.readVInt());
-    byte[] encoded = new byte[Long.BYTES * PAGE_SIZE];
+    PageReader reader = new PageReader(in, columns.memory());
     List<Integer> numbers = new ArrayList<>();
     while (numbers.size() < pages) {
       int number = in.readVInt();
       int count = in.readVInt();
       for (Column column : written) {
-        readPage(in, columns.memory(), column, number << PAGE_BITS, count, encoded);
+        reader.read(column, number, count);
       }
       numbers.add(number);
       filled.set(number);
       ChangedCells.replay(in, byId, filled);
     }
     return numbers;
-  }
-
-  private static void readPage(
-      DataInput in, ItemMemory memory, Column column, int from, int count, byte[] encoded)
-      throws IOException {
-    int kind = in.readVInt();
-    if (kind == SPARSE) {
-      column.restore(from >>> PAGE_BITS, readSparse(in, memory, count));
-      return;
-    }
-    column.restore(
-        from >>> PAGE_BITS,
-        kind == NARROW
-            ? readNarrow(in, memory, count, encoded)
-            : readDense(in, memory, count, encoded));
-    long[] values = new long[in.readVInt()];
-    long[] order = new long[values.length];
-    for (int at = 0; at < values.length; at++) {
-      order[at] = ((long) in.readVInt() << Integer.SIZE) | at;
-      values[at] = in.readLong();
-    }
-
-    // In the order of their hashes, keys would crowd one end of the page while it grows.
-    Arrays.sort(order);
-    for (long listed : order) {
-      int index = (int) (listed >>> Integer.SIZE);
-      // A page may have been copied with items that came after the snapshot.
-      if (index < count) {
-        column.set(from + index, values[(int) listed]);
-      }
-    }
-  }
-
-  private static long readSparse(DataInput in, ItemMemory memory, int count) throws IOException {
-    int values = in.readVInt();
-    long page = values == 0 ? Longs.EMPTY : memory.allocate(SparsePage.lengthFor(values));
-    for (int left = values; left > 0; left--) {
-      int index = in.readVInt();
-      long value = in.readLong();
-      if (index < count) {
-        SparsePage.put(page, index, value);
-      }
-    }
-    return page;
-  }
-
-  private static long readNarrow(DataInput in, ItemMemory memory, int count, byte[] encoded)
-      throws IOException {
-    long page = memory.allocate(in.readVInt());
-    in.readBytes(encoded, 0, Long.BYTES * Longs.length(page));
-    for (int at = 0; at < Longs.length(page); at++) {
-      Longs.set(page, at, (long) BitUtil.VH_LE_LONG.get(encoded, at * Long.BYTES));
-    }
-    for (int index = count; index < PAGE_SIZE; index++) {
-      NarrowPage.put(page, index, 0);
-    }
-    return page;
-  }
-
-  private static long readDense(DataInput in, ItemMemory memory, int count, byte[] encoded)
-      throws IOException {
-    long page = memory.allocate(PAGE_SIZE);
-    long first = in.readLong();
-    int width = in.readVInt();
-    in.readBytes(encoded, 0, count * width);
-    long mask = width == 0 ? 0 : -1L >>> (Long.SIZE - Byte.SIZE * width);
-    for (int i = 0; i < count; i++) {
-      Longs.set(page, i, first ^ ((long) BitUtil.VH_LE_LONG.get(encoded, i * width) & mask));
-    }
-    return page;
   }
 }

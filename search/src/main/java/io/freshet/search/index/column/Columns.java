@@ -5,6 +5,7 @@ import static io.freshet.search.index.column.Column.PAGE_BITS;
 import static io.freshet.search.index.column.Column.PAGE_MASK;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
+import com.google.common.collect.Iterables;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,12 +15,15 @@ import java.util.Map;
 /** A shard's columns, by name. Only the writer calls it. */
 public final class Columns {
   /** So the changed cells that a start reads are at most a third of the pages. */
-  private static final int BYTES_SAVED_AGAIN_PER_CHANGED = 3;
+  private static final int LEAST_BYTES_SAVED_AGAIN_PER_CHANGED = 3;
+
+  /**
+   * And at most about so many bytes. Setting a cell costs what copying a kilobyte of pages does.
+   */
+  private static final long MOST_CHANGED_BYTES_AT_A_START = 32 << 20;
 
   /** Every page is saved again within so many checkpoints, which bounds their files. */
   private static final int MOST_CHECKPOINTS_A_ROUND = 256;
-
-  private static final long MOST_CHANGED_BYTES = 64 << 20;
 
   final UndoLog undo = new UndoLog();
   ChangedCells changed = new ChangedCells(0, 0);
@@ -67,6 +71,10 @@ public final class Columns {
     return byName.containsKey(name);
   }
 
+  public String nameOf(Column column) {
+    return Iterables.get(byName.keySet(), column.id());
+  }
+
   public int items() {
     return items;
   }
@@ -77,9 +85,12 @@ public final class Columns {
 
   /** The columns have been saved as they are. */
   public void startNotingChanges() {
-    changed =
-        new ChangedCells(
-            pages(), Math.min(MOST_CHANGED_BYTES, bytes() / (2 * BYTES_SAVED_AGAIN_PER_CHANGED)));
+    changed = new ChangedCells(pages(), (long) (bytes() / (2 * bytesSavedAgainPerChanged())));
+  }
+
+  private double bytesSavedAgainPerChanged() {
+    return Math.max(
+        LEAST_BYTES_SAVED_AGAIN_PER_CHANGED, (double) bytes() / MOST_CHANGED_BYTES_AT_A_START);
   }
 
   /** How many old pages go with the changed cells. It is all, if those were too many to note. */
@@ -87,7 +98,7 @@ public final class Columns {
     if (changed.pages() == 0) {
       return pages();
     }
-    double share = (double) BYTES_SAVED_AGAIN_PER_CHANGED * changed.bytes() / bytes();
+    double share = bytesSavedAgainPerChanged() * changed.bytes() / bytes();
     return (int) Math.ceil(pages() * Math.clamp(share, 1.0 / MOST_CHECKPOINTS_A_ROUND, 1));
   }
 

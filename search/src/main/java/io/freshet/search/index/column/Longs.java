@@ -50,6 +50,16 @@ public final class Longs {
     ALL.set(JAVA_LONG_UNALIGNED, address(array) + (long) Long.BYTES * index, value);
   }
 
+  /** Copies the array's first so many elements. */
+  static void read(long array, long[] into, int count) {
+    MemorySegment.copy(first(array, count), JAVA_LONG_UNALIGNED, 0, into, 0, count);
+  }
+
+  /** Sets the array's first so many elements. */
+  static void write(long array, long[] from, int count) {
+    MemorySegment.copy(from, 0, first(array, count), JAVA_LONG_UNALIGNED, 0, count);
+  }
+
   /** The array's first so many elements. */
   static MemorySegment first(long array, int count) {
     Objects.checkFromToIndex(0, count, length(array));

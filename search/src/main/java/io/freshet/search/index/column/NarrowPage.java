@@ -34,6 +34,10 @@ final class NarrowPage {
         : Outliers.widthOf(page);
   }
 
+  static int widthOfCodes(int length) {
+    return length / LONGS_PER_BIT_OF_WIDTH;
+  }
+
   static int lengthFor(int width) {
     return 1 + width * LONGS_PER_BIT_OF_WIDTH;
   }
@@ -57,13 +61,31 @@ final class NarrowPage {
     return (Longs.get(page, 1 + (bit >>> 6)) >>> bit) & ((1L << width) - 1);
   }
 
-  /** How many of its codes are not 0. Each is folded into its lowest bit, a long at a time. */
-  static int count(long page) {
+  /** Fills an array of {@link Column#PAGE_SIZE} with what its codes stand for. */
+  static void readAll(long page, long[] values) {
     int width = widthOf(page);
+    Longs.read(page, values, lengthFor(width));
+    long base = values[0];
+    long first = values[1];
+    // From the end, so that no code is overwritten before it has been read.
+    for (int index = PAGE_SIZE - 1; index >= 0; index--) {
+      int bit = index * width;
+      long codes = bit < Long.SIZE ? first : values[1 + (bit >>> 6)];
+      long code = (codes >>> bit) & ((1L << width) - 1);
+      values[index] = code == 0 ? 0 : base + code;
+    }
+  }
+
+  /**
+   * How many codes are not 0 in a copy of a page without outliers. Each is folded into its lowest
+   * bit, a long at a time.
+   */
+  static int count(long[] page, int length) {
+    int width = widthOfCodes(length);
     long lowestBits = Long.divideUnsigned(-1, (1L << width) - 1);
     int count = 0;
-    for (int at = 1; at < lengthFor(width); at++) {
-      long codes = Longs.get(page, at);
+    for (int at = 1; at < length; at++) {
+      long codes = page[at];
       for (int shift = 1; shift < width; shift *= 2) {
         codes |= codes >>> shift;
       }
@@ -86,6 +108,14 @@ final class NarrowPage {
 
   private static boolean takes(long base, int width, long value) {
     return value != base && (value - base) >>> width == 0;
+  }
+
+  /** Takes the codes from this index on out of a copy of a page without outliers. */
+  static void clearFrom(int index, long[] page, int length) {
+    int bit = index * widthOfCodes(length);
+    for (int at = 1 + (bit >>> 6); at < length; at++, bit = 0) {
+      page[at] &= (1L << bit) - 1;
+    }
   }
 
   static void put(long page, int index, long value) {

@@ -77,8 +77,19 @@ final class Outliers {
     return KEYS_PER_BIT_OF_WIDTH * NarrowPage.widthOf(page);
   }
 
+  /** An empty page with codes of this length, and room for so many outliers. */
+  static long allocate(ItemMemory memory, int codes, int keys) {
+    long page = memory.allocate(lengthAfter(codes, keys));
+    Longs.set(page, Longs.length(page) - 1, NarrowPage.widthOfCodes(codes));
+    return page;
+  }
+
   private static int lengthFor(long page, int keys) {
-    int length = start(page) + SparsePage.lengthFor(keys) + TRAILER;
+    return lengthAfter(start(page), keys);
+  }
+
+  private static int lengthAfter(int codes, int keys) {
+    int length = codes + SparsePage.lengthFor(keys) + TRAILER;
     return NarrowPage.isBare(length) ? length + 2 : length;
   }
 

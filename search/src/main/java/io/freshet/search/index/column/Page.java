@@ -3,6 +3,8 @@ package io.freshet.search.index.column;
 import static io.freshet.search.index.column.Column.PAGE_MASK;
 import static io.freshet.search.index.column.Column.PAGE_SIZE;
 
+import java.util.Arrays;
+
 /**
  * The values of {@link Column#PAGE_SIZE} items, in an array of {@link Longs} whose length tells its
  * kind: a long for each item, a {@link NarrowPage} or a {@link SparsePage}.
@@ -83,14 +85,17 @@ final class Page {
     }
   }
 
-  /** How many of its values are not 0. */
-  static int count(long page) {
-    if (NarrowPage.is(page) && !Outliers.follow(page)) {
-      return NarrowPage.count(page);
+  /** Fills an array of {@link Column#PAGE_SIZE} with its values, for the writer. */
+  static void readAll(long page, long[] values) {
+    if (Longs.length(page) == PAGE_SIZE) {
+      Longs.read(page, values, PAGE_SIZE);
+    } else if (NarrowPage.is(page)) {
+      NarrowPage.readAll(page, values);
+      Outliers.forEach(page, (index, value) -> values[index] = value);
+    } else {
+      Arrays.fill(values, 0);
+      SparsePage.forEach(page, (index, value) -> values[index] = value);
     }
-    int[] count = {0};
-    forEach(page, (_, _) -> count[0]++);
-    return count[0];
   }
 
   /**

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +154,23 @@ final class RecordLog implements Closeable {
   /** The item's latest address, or 0. It changes whenever the item's entry does. */
   long addressOf(int slot, int ordinal) {
     return slot < addresses.length ? addresses[slot].get(ordinal) : 0;
+  }
+
+  /** The items that have no entry in a slot. */
+  BitSet lacking(int slot) {
+    BitSet lacking = new BitSet();
+    if (slot >= addresses.length) {
+      lacking.set(0, space.columns().items());
+      return lacking;
+    }
+    addresses[slot].forEachStretch((first, values, count) -> {
+      for (int i = 0; i < count; i++) {
+        if (values[i] == 0) {
+          lacking.set(first + i);
+        }
+      }
+    });
+    return lacking;
   }
 
   /** Has the item's latest entry brought into the cache. False if it has none. */

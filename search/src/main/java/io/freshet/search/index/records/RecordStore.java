@@ -155,27 +155,32 @@ public final class RecordStore implements Closeable {
     }
     int items = space.columns().items();
     ordinals.expect(items);
-    for (int ordinal = 0; ordinal < items; ordinal++) {
-      if (ordinal % LISTED_AT_ONCE == 0) {
-        touchSlots(ordinal, Math.min(items, ordinal + LISTED_AT_ONCE));
-      }
-      notes.makeRoomFor(ordinal);
-      if (isVacant(ordinal)) {
-        vacancies.leave(ordinal);
-      } else {
-        ordinals.add((int) hashes.get(ordinal), ordinal);
-      }
+    if (items > 0) {
+      notes.makeRoomFor(items - 1);
     }
+    BitSet vacant = packed.lacking(ONLY_SLOT);
+    vacant.stream().forEach(vacancies::leave);
+    hashes.forEachStretch((first, values, count) -> {
+      for (int from = 0; from < count; from += LISTED_AT_ONCE) {
+        list(first, values, from, Math.min(count, from + LISTED_AT_ONCE), vacant);
+      }
+    });
     vacancies.freeBefore(Long.MAX_VALUE, ordinal -> hashes.set(ordinal, 0));
   }
 
-  /** In a loop of its own, so that the cache misses overlap. */
-  private void touchSlots(int from, int to) {
+  /** Adds the items in [from, to) of a stretch to the table of ordinals. */
+  private void list(int first, long[] ofStretch, int from, int to, BitSet vacant) {
+    // In a loop of its own, so that the cache misses overlap.
     long sum = 0;
-    for (int ordinal = from; ordinal < to; ordinal++) {
-      sum += ordinals.touch((int) hashes.get(ordinal));
+    for (int i = from; i < to; i++) {
+      sum += ordinals.touch((int) ofStretch[i]);
     }
     touched = sum;
+    for (int i = from; i < to; i++) {
+      if (!vacant.get(first + i)) {
+        ordinals.add((int) ofStretch[i], first + i);
+      }
+    }
   }
 
   /** Each item's {@link ItemId#hash}, unsigned. */

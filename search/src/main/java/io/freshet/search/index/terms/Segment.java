@@ -93,6 +93,19 @@ final class Segment {
     show(doc, audience);
   }
 
+  /** As {@link #assign}, while the segment is opened. {@link #showAllClaimed} must follow. */
+  void claim(int doc, int ordinal) {
+    ordinals[doc] = ordinal;
+    current.set(doc);
+  }
+
+  void showAllClaimed() {
+    currentCount = current.cardinality();
+    for (int doc = 0; doc < maxDoc; doc += Long.SIZE) {
+      shown.setWord(doc, current.getBits()[doc / Long.SIZE]);
+    }
+  }
+
   void discard(int doc) {
     current.clear(doc);
     currentCount--;

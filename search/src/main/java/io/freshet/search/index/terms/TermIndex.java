@@ -19,7 +19,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -145,11 +144,10 @@ public final class TermIndex implements Closeable {
   /**
    * Opens what {@link #checkpoint} described, or an empty index.
    *
-   * @param audiences gives that of an item's document
-   * @return the items whose documents were in an overlay, and must be given again
+   * @return the items whose documents were in an overlay, and must be given again. Queries see the
+   *     documents of all others, until they are {@linkplain #show shown} otherwise
    */
-  public BitSet open(@Nullable ByteReader saved, IntFunction<Audience> audiences)
-      throws IOException {
+  public BitSet open(@Nullable ByteReader saved) throws IOException {
     if (saved != null) {
       nextId = saved.varint32();
       for (int left = saved.varint32(); left > 0; left--) {
@@ -162,22 +160,30 @@ public final class TermIndex implements Closeable {
     }
     Retired.sweep(folder, stored());
     BitSet lost = new BitSet();
-    for (int ordinal = 0; ordinal < space.columns().items(); ordinal++) {
-      long location = locations.get(ordinal);
-      Segment segment = holder(segments, location);
-      if (segment != null) {
-        segment.assign(docOf(location), ordinal, audiences.apply(ordinal));
-      } else if (location != 0 && (segmentOf(location) - nextId) % 2 == 0) {
-        lost.set(ordinal);
-        locations.set(ordinal, 0);
-      }
-    }
+    locations.forEachUsedStretch((first, values, count) -> claimDocs(first, values, count, lost));
+    segments.forEach(Segment::showAllClaimed);
     long ofFirstItem = space.columns().items() == 0 ? 0 : locations.get(0);
     for (Segment segment : segments) {
       segment.fillVacancies(segmentOf(ofFirstItem) == segment.id ? docOf(ofFirstItem) : -1);
     }
     startOverlay(new Overlay(yardsticks.revise()));
     return lost;
+  }
+
+  private void claimDocs(int first, long[] places, int count, BitSet lost) {
+    Segment segment = null;
+    for (int i = 0; i < count; i++) {
+      long location = places[i];
+      if (segment == null || segment.id != segmentOf(location)) {
+        segment = location == 0 ? null : holder(segments, location);
+      }
+      if (segment != null) {
+        segment.claim(docOf(location), first + i);
+      } else if (location != 0 && (segmentOf(location) - nextId) % 2 == 0) {
+        lost.set(first + i);
+        locations.set(first + i, 0);
+      }
+    }
   }
 
   /** Replaces the item's document by an empty one, to which text or keywords are then added. */

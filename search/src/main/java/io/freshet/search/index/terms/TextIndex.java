@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -110,11 +109,10 @@ public final class TextIndex {
    *
    * @return the items that must be given again, with their long fields if they have none now
    */
-  public BitSet open(@Nullable ByteReader saved, IntFunction<Audience> audiences)
-      throws IOException {
-    BitSet lost = wholes.open(saved, audiences);
-    lost.or(shortParts.open(saved, audiences));
-    longParts.open(saved, _ -> Audience.ALL).stream()
+  public BitSet open(@Nullable ByteReader saved) throws IOException {
+    BitSet lost = wholes.open(saved);
+    lost.or(shortParts.open(saved));
+    longParts.open(saved).stream()
         .forEach(ordinal -> {
           remove(ordinal);
           lost.set(ordinal);
