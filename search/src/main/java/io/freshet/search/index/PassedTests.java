@@ -50,7 +50,7 @@ final class PassedTests {
     public void accept(int first, long[] values, int count) {
       for (int i = 0; i < count; i++) {
         long value = values[i];
-        int at = (int) (value * SPREAD >>> (Long.SIZE - REMEMBERED_BITS));
+        int at = (int) ((value * SPREAD) >>> (Long.SIZE - REMEMBERED_BITS));
         // A value of 0 does not decide alone.
         if (value == 0 || known[at] != value) {
           known[at] = value;
