@@ -18,6 +18,14 @@ public interface Cuts {
   CompletableFuture<Cut> read();
 
   /**
+   * As {@link #read}, in one round trip and with more messages. It is for a caller that reads for a
+   * whole batch of queries, and so reads seldom.
+   */
+  default CompletableFuture<Cut> readAtOnce() {
+    return read();
+  }
+
+  /**
    * The time of the cut, in milliseconds since 1970. Once a {@link #read} has ended, it is at or
    * past the time that any node knew when that read began. It is 0 until a configuration needs it.
    */

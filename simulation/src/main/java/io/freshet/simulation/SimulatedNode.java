@@ -29,6 +29,7 @@ public final class SimulatedNode {
   private long wallOffsetMillis = START_OF_TIME.toEpochMilli();
   private long heapBytes = 256 << 20;
   private Costs costs = Costs.FREE;
+  private double shareTaken;
   private Release release = Release.THIS;
   private int firstLevel = Release.THIS.newestLevel();
   private @Nullable Run latest;
@@ -84,6 +85,7 @@ public final class SimulatedNode {
       crash();
     }
     SimulatedLoop loop = new SimulatedLoop(world, this, random.split(), costs);
+    loop.processor().setShareTaken(shareTaken);
     SimulatedWorkers workers = new SimulatedWorkers(loop, disk, random.split());
     MeterRegistry meters = new SimpleMeterRegistry();
     Environment environment =
@@ -120,9 +122,10 @@ public final class SimulatedNode {
     loop().processor().setCosts(costs);
   }
 
-  /** Lowers the speed that the present process reports, as a real one does. It stalls nothing. */
+  /** Lowers the speed that its later processes report, so that the cluster need not watch it for
+   * half a minute to mark it as slow. It stalls nothing. */
   public void setShareTakenByItsHost(double share) {
-    loop().processor().setShareTaken(share);
+    shareTaken = share;
   }
 
   /** The present process's threads for clients' requests. */

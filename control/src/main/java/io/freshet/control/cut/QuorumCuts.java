@@ -1,5 +1,6 @@
 package io.freshet.control.cut;
 
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.Cuts;
@@ -49,11 +50,20 @@ public final class QuorumCuts implements Cuts {
 
   @Override
   public CompletableFuture<Cut> read() {
+    return readEach(range -> range.join(Round::read));
+  }
+
+  @Override
+  public CompletableFuture<Cut> readAtOnce() {
+    return readEach(Register::readAtOnce);
+  }
+
+  private CompletableFuture<Cut> readEach(Function<Register, CompletableFuture<List<Long>>> read) {
     if (registers.isEmpty()) {
       return notPlaced();
     }
     List<CompletableFuture<List<Long>>> ranges =
-        registers.stream().map(range -> range.join(Round::read)).toList();
+        registers.stream().map(read).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
           List<Long> cut = new ArrayList<>();

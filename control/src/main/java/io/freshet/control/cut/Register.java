@@ -1,5 +1,6 @@
 package io.freshet.control.cut;
 
+import java.util.ArrayList;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Releases;
@@ -23,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Register {
   private static final long SHARED_READ_PERIOD_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** With more open, the keepers are slow, and further rounds would only add to their load. */
+  private static final int MOST_HURRIED = 2;
+
   private final Environment env;
+  private final List<Round> hurried = new ArrayList<>();
   private Epoch epoch;
   private Collection<Integer> quickest = List.of();
   private @Nullable Round running;
@@ -51,6 +56,7 @@ final class Register {
       if (running != null) {
         running.start(latest, quickest);
       }
+      List.copyOf(hurried).forEach(round -> round.start(latest, List.of()));
     }
   }
 
@@ -62,6 +68,23 @@ final class Register {
   CompletableFuture<List<Long>> join(Consumer<Round> addition) {
     nextIsOwn = true;
     return add(addition);
+  }
+
+  /** Reads in a round of its own, which waits for no other and asks every keeper. */
+  CompletableFuture<List<Long>> readAtOnce() {
+    if (hurried.size() >= MOST_HURRIED) {
+      return join(Round::read);
+    }
+    Round round = newRound();
+    round.readInAHurry();
+    hurried.add(round);
+    round.result.whenComplete((_, _) -> hurried.remove(round));
+    round.start(epoch, List.of());
+    return round.result;
+  }
+
+  private Round newRound() {
+    return new Round(env, found -> millis = Math.max(millis, found));
   }
 
   /** The caller's map must fit the result, so both nodes have to be in the same epoch. */
@@ -78,7 +101,7 @@ final class Register {
   }
 
   private CompletableFuture<List<Long>> add(Consumer<Round> addition) {
-    Round round = next == null ? new Round(env, found -> millis = Math.max(millis, found)) : next;
+    Round round = next == null ? newRound() : next;
     next = round;
     addition.accept(round);
     startNext();

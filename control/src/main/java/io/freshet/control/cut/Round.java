@@ -56,6 +56,7 @@ final class Round {
   private Answers answers = new Answers(epoch);
   private Loop.@Nullable Timer timer;
   private boolean onlyReads = true;
+  private boolean isHurried;
   private boolean writingBack;
   private boolean disagreed;
   private int resends;
@@ -74,6 +75,12 @@ final class Round {
    */
   void read() {
     shards.set(0, KeeperPlanner.TIME_PLACE + 1);
+  }
+
+  /** As {@link #read}, and it writes back without waiting for the last keeper's answer. */
+  void readInAHurry() {
+    read();
+    isHurried = true;
   }
 
   void raise(int place, long sequence) {
@@ -222,7 +229,7 @@ final class Round {
       boolean othersAreAsked = asked.cardinality() > answers.keepers().size();
       env.loop()
           .schedule(
-              othersAreAsked ? WRITE_BACK_AFTER : Duration.ZERO, () -> writeBack(epochNumber));
+              othersAreAsked && !isHurried ? WRITE_BACK_AFTER : Duration.ZERO, () -> writeBack(epochNumber));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.search.query.route.Timetable;
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
@@ -88,6 +89,11 @@ final class OpenQuery<T> {
   /** Makes it set off together with other searches that ask so many nodes. */
   void batch(double nodes) {
     read = () -> cuts.inBatch(nodes);
+  }
+
+  /** As {@link #batch}, in this hub's next turn. A further attempt does not wait for a turn. */
+  void batchInTurn(Timetable timetable, double nodes) {
+    read = () -> failedAttempts == 0 ? cuts.inTurn(timetable, nodes) : cuts.inBatch(nodes);
   }
 
   /** Makes it wait until the cut has a time, also without a schedule. */

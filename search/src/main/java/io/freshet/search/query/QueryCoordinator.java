@@ -1,5 +1,8 @@
 package io.freshet.search.query;
 
+import java.util.concurrent.Executor;
+import io.freshet.search.query.wire.HubTimes;
+import io.freshet.search.query.route.Timetable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -138,7 +141,7 @@ public final class QueryCoordinator {
     this.present = cuts::presentMillis;
     StepTimes times = new StepTimes(environment);
     this.reads = new SharedReads(loop, cuts, environment.workers().cores());
-    this.cuts = new CutReader(loop, cuts, reads, times);
+    this.cuts = new CutReader(environment, cuts, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
     this.rankings = new RankingChanges(environment, cluster, metadata);
@@ -155,8 +158,16 @@ public final class QueryCoordinator {
     cluster.watch(map ->
         List.of(admission, hubAdmission).forEach(one -> one.spreadOver(replicas.width(map))));
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
-    environment.rpc().serve(Hub.SEARCH, (_, search) -> runAsHub(search));
+    environment.rpc().serve(Hub.SEARCH, (_, search) -> receive(search));
     QueryRelay.serve(environment, cluster, replicas);
+    loop.repeat(Duration.ofSeconds(1), this::keepInTouchWithHubs);
+  }
+
+  private void keepInTouchWithHubs() {
+    ClusterMap map = cluster.map();
+    if (map != null && map.configuration() != null && map.isReady(self) && replicas.isWide(map) && Hubs.areMany(map)) {
+      hub.keepInTouch(map);
+    }
   }
 
   /**
@@ -327,6 +338,8 @@ public final class QueryCoordinator {
   private void useHubs(Set<NodeId> hubs) {
     replicas.spare(hubs);
     hubAdmission.shareAmong(hubs.size());
+    int shards = requireNonNull(cluster.map()).shards().size();
+    hubAdmission.allowBursts((double) shards / Math.max(1, hubs.size()));
   }
 
   /** Starts a search under the newest configuration, and turns a refusal into a failed future. */
@@ -425,6 +438,33 @@ public final class QueryCoordinator {
     });
   }
 
+  /** Each reply tells the gateway when this hub's next batches set off. */
+  private CompletableFuture<Page> receive(HandedSearch handed) {
+    ClusterMap map = cluster.map();
+    if (map != null) {
+      hub.follow(map);
+    }
+    Timetable timetable = hub.timetable();
+    if (map == null || !timetable.hasSeat()) {
+      return runAsHub(handed);
+    }
+    int width = replicas.width(map);
+    HubTimes times = timetable.times(CutReader.periodNanos(width));
+    long wait = cuts.nanosUntilTurn(timetable, width);
+    CompletableFuture<Page> page =
+        handed.getMayMiss() && wait > Timetable.LONGEST_WAIT.toNanos()
+            ? completedFuture(HandedSearches.declined(Page.Declined.MISSED))
+            : runAsHub(handed);
+    return Futures.cancelling(
+        page,
+        page.thenApply(reply -> {
+          if (reply.getDeclined() == Page.Declined.NO) {
+            timetable.ran(loop.nanoTime() - times.getArrivedNanos() - wait);
+          }
+          return reply.toBuilder().setHubTimes(times).build();
+        }));
+  }
+
   /** Whatever goes wrong, the gateway is only told to turn elsewhere. */
   private CompletableFuture<Page> runAsHub(HandedSearch handed) {
     ClusterMap map = cluster.map();
@@ -432,7 +472,6 @@ public final class QueryCoordinator {
     if (map == null || request == null || map.closingGap() != null) {
       return completedFuture(HandedSearches.declined(Page.Declined.UNSUITED));
     }
-    hub.follow(map);
     Reservation memory = budget.open();
     Ticket ticket;
     try {
@@ -455,9 +494,10 @@ public final class QueryCoordinator {
                         ShardsInPlay::of,
                         memory)
                     : failedFuture(new UnavailableException("the index has changed")));
-    query.batch(replicas.width(map));
+    query.batchInTurn(hub.timetable(), replicas.width(map));
+    // It begins at once, since its batch may be about to set off.
     CompletableFuture<Answer> answer =
-        start(query, Fence.NONE, () -> awaitTurn(ticket, query, List::of));
+        start(query, Fence.NONE, () -> awaitTurn(ticket, query, List::of), Runnable::run);
     CompletableFuture<Page> page =
         answer.handle((found, failure) ->
             found == null
@@ -690,6 +730,11 @@ public final class QueryCoordinator {
    */
   private <T> CompletableFuture<T> start(
       OpenQuery<T> query, Fence waitFor, Supplier<CompletableFuture<Boolean>> turn) {
+    return start(query, waitFor, turn, reads::arrive);
+  }
+
+  private <T> CompletableFuture<T> start(
+      OpenQuery<T> query, Fence waitFor, Supplier<CompletableFuture<Boolean>> turn, Executor onTheLoop) {
     if (cluster.map() == null) {
       return failedFuture(new UnavailableException("this node has not joined a cluster yet"));
     }
@@ -699,7 +744,7 @@ public final class QueryCoordinator {
       return failedFuture(
           new OverloadedException("this gateway has " + MAX_OPEN_QUERIES + " queries open"));
     }
-    reads.arrive(() ->
+    onTheLoop.execute(() ->
         query.start(
             turn.get(), () -> tokens.settle(waitFor, query.remaining()), open::decrementAndGet));
     return query.result();

@@ -75,7 +75,8 @@ final class QueryRelay {
     CompletableFuture<RelayedReplies> answer =
         new Scatter(replicas, attempt, some -> callFor(request, some))
             .ask(shards)
-            .thenApply(gathered -> pack(gathered, request));
+            .thenApply(gathered -> pack(gathered, request, attempt.map().isSince07()));
+    replicas.survey(attempt.map(), shards);
     answer.whenComplete((_, _) -> attempt.calls().abandon());
     return answer;
   }
@@ -96,7 +97,7 @@ final class QueryRelay {
                             member.getItemsList(), item -> shards.get(item.getShard())))));
   }
 
-  private static RelayedReplies pack(Gathered gathered, QueryRequest request) {
+  private static RelayedReplies pack(Gathered gathered, QueryRequest request, boolean joinsHits) {
     BitSet missing = (BitSet) gathered.missing().clone();
     List<QueryReply> replies = new ArrayList<>();
     long bytes = 0;
@@ -112,21 +113,29 @@ final class QueryRelay {
     return RelayedReplies.newBuilder()
         .addAllReplies(
             switch (request.getQuestionCase()) {
-              case RANK -> merge(replies, depth);
-              case RANK_BATCH -> List.of(mergeBatch(replies, depth));
+              case RANK -> merge(replies, depth, joinsHits);
+              case RANK_BATCH -> List.of(mergeBatch(replies, depth, joinsHits));
               case FETCH, FETCH_BATCH, QUESTION_NOT_SET -> replies;
             })
         .addAllMissingShards(missing.stream().boxed().toList())
         .build();
   }
 
-  /** The replies that have nothing left to say, but for their totals, become one. */
-  private static List<QueryReply> merge(List<QueryReply> replies, int depth) {
+  /**
+   * Leaves only the best hits. The replies that the hub need not look at one by one become one.
+   *
+   * @param joinsHits whether the hub knows that a joined reply has kept no hit back
+   */
+  private static List<QueryReply> merge(List<QueryReply> replies, int depth, boolean joinsHits) {
+    BestHits best = new BestHits(replies, depth);
     List<QueryReply> merged = new ArrayList<>();
     QueryReply.Builder rest = QueryReply.newBuilder();
-    for (QueryReply reply : Rankings.withOnlyTheBest(replies, depth)) {
-      if (reply.getHitsCount() + reply.getNeighboursCount() + reply.getFacetsCount() > 0
-          || reply.hasLeastCosine()
+    for (QueryReply whole : replies) {
+      QueryReply reply = best.keptOf(whole);
+      boolean hasHits = reply.getHitsCount() + reply.getNeighboursCount() > 0;
+      if ((hasHits && !joinsHits)
+          || best.mayBeKeptBackBy(whole)
+          || reply.getFacetsCount() > 0
           || reply.getRefusal() != QueryReply.Refusal.NONE) {
         merged.add(reply);
       } else {
@@ -137,18 +146,18 @@ final class QueryRelay {
       }
     }
     if (rest.getShardsCount() > 0) {
-      merged.add(rest.build());
+      merged.add(rest.clearLeastCosine().setIsExhausted(true).build());
     }
     return merged;
   }
 
-  private static QueryReply mergeBatch(List<QueryReply> replies, int depth) {
+  private static QueryReply mergeBatch(List<QueryReply> replies, int depth, boolean joinsHits) {
     QueryReply.Builder all = QueryReply.newBuilder();
     replies.stream()
         .flatMap(reply -> reply.getMembersList().stream())
         .collect(groupingBy(QueryReply::getMember, TreeMap::new, toList()))
         .values()
-        .forEach(ofOne -> all.addAllMembers(merge(ofOne, depth)));
+        .forEach(ofOne -> all.addAllMembers(merge(ofOne, depth, joinsHits)));
     return all.build();
   }
 }

@@ -35,6 +35,7 @@ public final class QueryServer {
   private final StepTimes times;
   private final Views replicas;
   private final HeldViews views;
+  private final Lateness lateness;
   private final ServedCall.Workshop workshop;
   private final AtomicInteger open = new AtomicInteger();
   private final RecentWaits waits = new RecentWaits();
@@ -44,6 +45,7 @@ public final class QueryServer {
   public QueryServer(Environment environment, Views views, Ranker ranker) {
     this.times = new StepTimes(environment);
     this.replicas = views;
+    this.lateness = new Lateness(environment.loop());
     this.views = new HeldViews(environment.loop(), views, times);
     LongSupplier clock = environment.loop()::nanoTime;
     CallQueue queue =
@@ -99,6 +101,7 @@ public final class QueryServer {
     }
     QueryReply.Builder reply =
         QueryReply.newBuilder()
+            .setLatenessMicros(request.getAsksLateness() ? lateness.micros() : 0)
             .setIndexIsReplaced(
                 replicas.isReplaced(request.getIndex(), request.getConfiguration()));
     SortedMap<Integer, IndexView> held = new TreeMap<>();

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import java.util.Collections;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
@@ -27,11 +28,13 @@ final class Rankings {
   /** The usual constant of reciprocal rank fusion. It keeps one first place from deciding alone. */
   private static final float FUSION_OFFSET = 60;
 
-  private static final Comparator<RankedItem> BY_ID =
-      Comparator.comparing(RankedItem::getId, ByteString.unsignedLexicographicalComparator());
-  private static final Comparator<RankedItem> BY_KEY =
-      Comparator.comparing(RankedItem::getKey, ByteString.unsignedLexicographicalComparator())
-          .thenComparing(BY_ID);
+  private static final Comparator<RankedItem> BY_ID = (one, other) -> compare(one.getId(), other.getId());
+
+  static final Comparator<RankedItem> BY_KEY =
+      (one, other) -> {
+        int order = compare(one.getKey(), other.getKey());
+        return order != 0 ? order : compare(one.getId(), other.getId());
+      };
 
   private Rankings() {}
 
@@ -59,43 +62,6 @@ final class Rankings {
   }
 
   /**
-   * The search for the other nodes, once some have replied. If those have a whole page between
-   * them, no hit that is worse than its last can be shown.
-   */
-  static Search withBar(Search search, List<QueryReply> replies, int depth) {
-    if (depth == 0 || replies.isEmpty() || search.hasCollapse()) {
-      return search;
-    }
-    Search.Builder barred = search.toBuilder();
-    List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
-    if (byWords.size() == depth) {
-      barred.setBar(byWords.getLast().getKey());
-    }
-    List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
-    if (byVector.size() == depth) {
-      barred.getVectorBuilder().setBar(byVector.getLast().getScore());
-    }
-    return barred.build();
-  }
-
-  /** The same replies, without the hits that are not among the best of them all. */
-  static List<QueryReply> withOnlyTheBest(List<QueryReply> replies, int depth) {
-    List<RankedItem> best = merge(replies, QueryReply::getHitsList, depth);
-    Set<RankedItem> neighbours =
-        new HashSet<>(merge(replies, QueryReply::getNeighboursList, depth));
-    return replies.stream()
-        .map(reply ->
-            reply.toBuilder()
-                .clearHits()
-                .clearNeighbours()
-                .addAllHits(
-                    Iterables.filter(reply.getHitsList(), hit -> isWithin(hit, best, depth)))
-                .addAllNeighbours(Iterables.filter(reply.getNeighboursList(), neighbours::contains))
-                .build())
-        .toList();
-  }
-
-  /**
    * How many hits to ask of a node that has this share of the items. Ids are hashed, so it seldom
    * has that many of the best: about one search in a thousand finds one that does.
    */
@@ -104,46 +70,54 @@ final class Rankings {
     return Math.min(depth, (int) Math.ceil(expected + 4 * Math.sqrt(expected) + 2));
   }
 
-  /**
-   * Tells which of these replies may have kept back one of the best, their nodes having been asked
-   * for few.
-   */
-  static Predicate<QueryReply> mayKeepBack(List<QueryReply> replies, int hits, int depth) {
-    List<RankedItem> byWords = merge(replies, QueryReply::getHitsList, depth);
-    List<RankedItem> byVector = merge(replies, QueryReply::getNeighboursList, depth);
-    float lastCosine =
-        byVector.size() < depth ? Float.NEGATIVE_INFINITY : byVector.getLast().getScore();
-    return reply ->
-        (reply.hasLeastCosine() && reply.getLeastCosine() > lastCosine)
-            || (hits < depth
-                && (hasAmong(reply.getHitsList(), hits, byWords, depth)
-                    || hasAmong(reply.getNeighboursList(), hits, byVector, depth)));
-  }
-
-  private static boolean hasAmong(
-      List<RankedItem> own, int count, List<RankedItem> best, int depth) {
-    return own.size() >= count && isWithin(own.get(count - 1), best, depth);
-  }
-
-  /** So may be a hit that was collapsed. It still shows how far its node has ranked. */
-  private static boolean isWithin(RankedItem hit, List<RankedItem> best, int depth) {
-    return best.size() < depth || (depth > 0 && BY_KEY.compare(hit, best.getLast()) <= 0);
-  }
-
   /** Most items are turned away by one comparison with the worst of those kept. */
-  private static List<RankedItem> merge(
+  static List<RankedItem> merge(
       List<QueryReply> replies, Function<QueryReply, List<RankedItem>> ranking, int depth) {
-    if (replies.size() == 1 && replies.getFirst().getCollapseLimit() == 0) {
-      List<RankedItem> only = ranking.apply(replies.getFirst());
-      if (only.size() <= depth && Comparators.isInOrder(only, BY_KEY)) {
-        return only;
+    int limit = 0;
+    for (QueryReply reply : replies) {
+      limit = Math.max(limit, reply.getCollapseLimit());
+    }
+    if (limit > 0) {
+      return collapse(Iterables.concat(Lists.transform(replies, ranking::apply)), limit, depth);
+    }
+    List<RankedItem> kept = new ArrayList<>();
+    for (int i = 0; i < replies.size() && depth > 0; i++) {
+      List<RankedItem> hits = ranking.apply(replies.get(i));
+      for (int place = 0; place < hits.size(); place++) {
+        keepIfAmongTheBest(hits.get(place), kept, depth);
       }
     }
-    Iterable<RankedItem> all = Iterables.concat(Lists.transform(replies, ranking::apply));
-    int limit = replies.stream().mapToInt(QueryReply::getCollapseLimit).max().orElse(0);
-    if (limit == 0) {
-      return Ordering.from(BY_KEY).leastOf(all, depth);
+    return kept;
+  }
+
+  private static void keepIfAmongTheBest(RankedItem hit, List<RankedItem> kept, int depth) {
+    if (kept.isEmpty() || BY_KEY.compare(hit, kept.getLast()) >= 0) {
+      if (kept.size() < depth) {
+        kept.add(hit);
+      }
+      return;
     }
+    int place = Collections.binarySearch(kept, hit, BY_KEY);
+    kept.add(place < 0 ? -place - 1 : place, hit);
+    if (kept.size() > depth) {
+      kept.removeLast();
+    }
+  }
+
+  /** As unsigned bytes. Protobuf's own comparator goes through two iterators. */
+  private static int compare(ByteString one, ByteString other) {
+    int shared = Math.min(one.size(), other.size());
+    for (int at = 0; at < shared; at++) {
+      int order = Byte.compareUnsigned(one.byteAt(at), other.byteAt(at));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(one.size(), other.size());
+  }
+
+  /** The best hits, of which at most {@code limit} have the same value. */
+  private static List<RankedItem> collapse(Iterable<RankedItem> all, int limit, int depth) {
     Multiset<ByteString> seen = HashMultiset.create();
     List<RankedItem> kept = new ArrayList<>();
     for (RankedItem hit : Ordering.from(BY_KEY).sortedCopy(all)) {

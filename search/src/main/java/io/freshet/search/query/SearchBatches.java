@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -165,17 +166,22 @@ final class SearchBatches {
       }
       boolean mayDetour = members.stream().anyMatch(member -> member.attempt().mayDetour());
       Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour);
-      CompletableFuture<Gathered> asked =
-          members.getFirst().search() == null ? fetch(attempt, shards) : rank(attempt, shards);
-      if (!replicas.isWide(attempt.map())) {
-        reads.rankingUntil(members.size(), asked);
+      if (members.getFirst().search() == null) {
+        fetch(attempt, shards);
+        return;
       }
-      asked
-          .thenAccept(this::deal)
-          .exceptionally(failure -> {
-            members.forEach(member -> member.answer().completeExceptionally(failure));
-            return null;
-          });
+      CompletableFuture<Gathered> ranked = rank(attempt, shards);
+      if (!replicas.isWide(attempt.map())) {
+        reads.rankingUntil(members.size(), ranked);
+      }
+      failAllWith(ranked.thenAccept(this::deal));
+    }
+
+    private void failAllWith(CompletableFuture<?> step) {
+      step.exceptionally(failure -> {
+        members.forEach(member -> member.answer().completeExceptionally(failure));
+        return null;
+      });
     }
 
     private void left() {
@@ -184,7 +190,6 @@ final class SearchBatches {
       }
     }
 
-    /** In a large cluster a few shards rank first, and their hits set a bar for all others. */
     private CompletableFuture<Gathered> rank(Attempt attempt, BitSet shards) {
       ViewLeases.Lease lease = leases.new Lease(attempt, shards);
       if (!replicas.isWide(attempt.map())) {
@@ -198,19 +203,7 @@ final class SearchBatches {
             .ask(shards)
             .whenComplete((_, _) -> lease.end());
       }
-      Scatter unbarred = ranking(attempt, lease, List.of());
-      BitSet first = unbarred.firstGroup();
-      BitSet rest = (BitSet) shards.clone();
-      rest.andNot(first);
-      return (first.isEmpty()
-              ? unbarred.askThroughRelays(shards)
-              : unbarred
-                  .askThroughRelays(first)
-                  .thenCompose(early ->
-                      ranking(attempt, lease, early.replies())
-                          .askThroughRelays(rest)
-                          .thenApply(early::plus)))
-          .whenComplete((_, _) -> lease.end());
+      return ranking(attempt, lease).askThroughRelays(shards).whenComplete((_, _) -> lease.end());
     }
 
     private QueryRequest.Builder questionsIn(BitSet shards) {
@@ -220,15 +213,9 @@ final class SearchBatches {
     }
 
     /** Each search is encoded once, for all nodes. */
-    private Scatter ranking(Attempt attempt, ViewLeases.Lease lease, List<QueryReply> earlier) {
-      List<List<QueryReply>> found = byMember(earlier);
-      List<ByteString> searches = new ArrayList<>();
-      for (Member member : members) {
-        Search search = requireNonNull(member.search());
-        searches.add(
-            Rankings.withBar(search, found.get(searches.size()), member.mergedDepth())
-                .toByteString());
-      }
+    private Scatter ranking(Attempt attempt, ViewLeases.Lease lease) {
+      List<ByteString> searches =
+          Lists.transform(members, member -> requireNonNull(member.search()).toByteString());
       QueryRequest call =
           QueryRequest.newBuilder()
               .setRankBatch(RankBatch.newBuilder().addAllSearches(searches))
@@ -239,8 +226,27 @@ final class SearchBatches {
           replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()));
     }
 
-    private CompletableFuture<Gathered> fetch(Attempt attempt, BitSet shards) {
-      return new Scatter(replicas, attempt, this::fetchesIn).askThroughRelays(shards);
+    /** Each member waits only for the nodes that have its own hits. */
+    private void fetch(Attempt attempt, BitSet shards) {
+      List<Scatter.Part> parts = new Scatter(replicas, attempt, this::fetchesIn).askInParts(shards);
+      for (int place = 0; place < members.size(); place++) {
+        int number = place;
+        Member member = members.get(number);
+        List<Scatter.Part> own =
+            parts.stream().filter(part -> part.shards().intersects(member.shards())).toList();
+        failAllWith(Scatter.whole(own).thenAccept(all -> give(member, repliesFor(number, all), all)));
+      }
+      if (!replicas.isWide(attempt.map())) {
+        reads.rankingUntil(members.size(), Scatter.whole(parts));
+      }
+    }
+
+    private List<QueryReply> repliesFor(int member, Gathered all) {
+      List<QueryReply> replies = new ArrayList<>();
+      for (QueryReply node : all.replies()) {
+        node.getMembersList().stream().filter(reply -> reply.getMember() == member).forEach(replies::add);
+      }
+      return replies;
     }
 
     private QueryRequest.Builder fetchesIn(BitSet shards) {

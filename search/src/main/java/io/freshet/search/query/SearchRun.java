@@ -139,11 +139,11 @@ final class SearchRun {
    */
   private CompletableFuture<Gathered> deepen(Gathered sofar, BitSet deep, int few) {
     int depth = request.search().getDepth();
-    Predicate<QueryReply> mayKeepBack = Rankings.mayKeepBack(sofar.replies(), few, depth);
+    BestHits best = new BestHits(sofar.replies(), depth);
     BitSet again = new BitSet();
     List<QueryReply> kept = new ArrayList<>(sofar.replies().size());
     for (QueryReply reply : sofar.replies()) {
-      if (mayKeepBack.test(reply) && !deep.get(reply.getShards(0))) {
+      if (best.mayBeKeptBackBy(reply, few) && !deep.get(reply.getShards(0))) {
         reply.getShardsList().forEach(again::set);
       } else {
         kept.add(reply);

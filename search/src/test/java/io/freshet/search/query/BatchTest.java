@@ -36,7 +36,7 @@ class BatchTest {
   @BeforeEach
   void start(@TempDir Path folder) {
     cluster = new TestCluster(5, folder, NODES, NODES, 2);
-    // Without replicas of its own, it is the first choice for a hub.
+    cluster.keepOneGateway();
     hub = cluster.gateway();
     List<ItemRecord> records = new ArrayList<>();
     while (records.size() < ITEMS) {

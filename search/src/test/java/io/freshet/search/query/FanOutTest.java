@@ -44,6 +44,7 @@ class FanOutTest {
   @BeforeAll
   void start(@TempDir Path folder) {
     cluster = new TestCluster(7, folder, NODES, NODES, 2);
+    cluster.keepOneGateway();
     cluster.commit(IntStream.range(0, ITEMS).mapToObj(this::item).toList());
     cluster.world.network().observe(sent::add);
   }
@@ -87,7 +88,7 @@ class FanOutTest {
 
   @Test
   void oneNodeWithASecondShardDoesNotEndTheRelays(@TempDir Path folder) {
-    try (TestCluster uneven = new TestCluster(7, folder, 32, 33, 1)) {
+    try (TestCluster uneven = new TestCluster(7, folder, 48, 49, 1)) {
       uneven.world.network().observe(sent::add);
       uneven.search(MOST_VIEWED);
       assertThat(sent).map(message -> message.header().name()).contains(Scatter.RELAY.name());
@@ -200,6 +201,7 @@ class FanOutTest {
     return sent.stream()
         .filter(message ->
             message.from().equals(caller) && message.header().name().equals(method.name()))
+        .filter(message -> !TestCluster.isProbe(message))
         .map(Network.Message::to)
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.search.query.wire.QueryRequest;
 import static io.freshet.search.query.TestCluster.ids;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -296,8 +297,14 @@ class ReadPathTest {
     cluster.declareWarming(cold.process.id());
     searchEvery(Duration.ofMillis(20), 10);
     cluster.declareReady(cold.process.id());
+    List<Network.Message> rankings = new ArrayList<>();
+    cluster.world.network().observe(message -> {
+      if (message.to().equals(cold.process.id()) && message.body() instanceof QueryRequest call && call.hasRank()) {
+        rankings.add(message);
+      }
+    });
     searchEvery(Duration.ofMillis(20), 500);
-    assertThat(steps(cold, "serve").count()).isBetween(40L, 250L);
+    assertThat(rankings).hasSizeBetween(40, 250);
   }
 
   @Test

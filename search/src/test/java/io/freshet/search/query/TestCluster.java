@@ -1,5 +1,7 @@
 package io.freshet.search.query;
 
+import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.simulation.Network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.control.ClusterMap;
@@ -96,7 +98,6 @@ final class TestCluster implements AutoCloseable, ClusterView {
   final NavigableMap<ItemId, ItemRecord> records = new TreeMap<>();
   final SharedTables tables = new SharedTables();
   boolean cutUnreadable;
-  int barredRankings;
   int shardsCounted;
   long cutMillis;
 
@@ -160,7 +161,6 @@ final class TestCluster implements AutoCloseable, ClusterView {
                   rankingsToFail--;
                   throw new IllegalStateException("a planted failure");
                 }
-                barredRankings += search.getBar().isEmpty() && !search.getVector().hasBar() ? 0 : 1;
                 shardsCounted += search.getCountWords() ? held.size() : 0;
                 ranker.rank(search, asked, held, deadline, reply);
               });
@@ -285,6 +285,19 @@ final class TestCluster implements AutoCloseable, ClusterView {
     }
     map = new ClusterMap(1, "test", members, placements, CONFIGURATION, new TreeMap<>());
     commit(List.of());
+  }
+
+  /** Whether it only asks a node how it is. */
+  static boolean isProbe(Network.Message message) {
+    return message.body() instanceof QueryRequest request && request.getShardsCount() == 0;
+  }
+
+  /** Takes the gateway's role from the search nodes, so that {@link #gateway} is its own hub. */
+  void keepOneGateway() {
+    SortedMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
+    members.replaceAll((id, node) ->
+        id.equals(gateway().process.id()) ? node : new NodeInfo(id, Set.of(Role.SEARCH), "", "", true, false));
+    map = new ClusterMap(map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());
   }
 
   /** Whether some replica's newest view has both a segment on disk and docs that are not in one. */

@@ -21,10 +21,10 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Batches that go from a hub through relays, where the first shards set a bar for the others. */
+/** Batches that go from a hub through relays, which join the replies of their shards. */
 class TreeTest {
-  private static final int NODES = 36;
-  private static final int RELAYS = 6;
+  private static final int NODES = 49;
+  private static final int RELAYS = 7;
   private static final int ITEMS = 3000;
 
   private final RandomSearches random = new RandomSearches(9, ITEMS);
@@ -34,6 +34,7 @@ class TreeTest {
   @BeforeEach
   void start(@TempDir Path folder) {
     cluster = new TestCluster(9, folder, NODES, NODES, 1);
+    cluster.keepOneGateway();
     List<ItemRecord> records = new ArrayList<>();
     while (records.size() < ITEMS) {
       records.add(random.change(cluster));
@@ -108,12 +109,10 @@ class TreeTest {
   private void assertSameTogether(List<ObjectNode> requests) {
     List<JsonNode> alone =
         requests.stream().map(request -> cluster.search(cluster.gateway(), request)).toList();
-    assertThat(cluster.barredRankings).isZero();
     List<JsonNode> together = together(requests);
     for (int i = 0; i < alone.size(); i++) {
       assertThat(together.get(i)).as("%s", requests.get(i)).isEqualTo(alone.get(i));
     }
-    assertThat(cluster.barredRankings).isGreaterThan(requests.size() * NODES / 4);
   }
 
   private List<JsonNode> together(List<ObjectNode> requests) {

@@ -17,7 +17,9 @@ final class BusyHostsScript {
   /** Ten times a real one, so that fewer changes have to be simulated. */
   private static final Duration INDEXING = Duration.ofMillis(2);
 
-  private static final Duration WARM_UP = Duration.ofSeconds(3);
+  private static final double FIRST_SEARCHES = 20;
+  private static final Duration SETTLING = Duration.ofSeconds(8);
+  private static final Duration WARM_UP = Duration.ofSeconds(2);
   private static final int SECONDS = 3;
 
   private final Simulation simulation;
@@ -27,20 +29,24 @@ final class BusyHostsScript {
   final Hosts hosts;
   private final Sources sources;
 
-  /** Starts the cluster and its changes, but no searches. */
+  /** Starts the cluster and its changes, and a few searches. */
   BusyHostsScript(Simulation simulation) {
     this.simulation = simulation;
     this.world = simulation.world;
     this.cluster = simulation.cluster;
+    hosts = new Hosts(world, cluster.machines());
     simulation.bootQuietly();
     fillShards();
     figures = new SearchFigures(simulation);
-    hosts = new Hosts(world, cluster.machines());
+    hosts.beginStalls();
+    simulation.viewers.shuffle();
+    // The gateways connect to their hubs meanwhile, and those get their word statistics.
+    simulation.viewers.searchAt(FIRST_SEARCHES);
+    world.runFor(SETTLING);
     cluster.setRankingCost(RANKING);
     cluster.setIndexCost(INDEXING);
     sources = new Sources(world, cluster, _ -> {});
     sources.sendAt(CHANGES_A_NODE * cluster.machines().size());
-    simulation.viewers.shuffle();
   }
 
   void play() {

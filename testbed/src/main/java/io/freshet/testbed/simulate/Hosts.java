@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Costs;
 import io.freshet.simulation.SimulatedNode;
@@ -34,6 +36,7 @@ final class Hosts {
 
   private final World world;
   private final Set<SimulatedNode> frozen = new HashSet<>();
+  private final Map<SimulatedNode, Double> shares = new LinkedHashMap<>();
   private boolean stalling = true;
 
   Hosts(World world, List<SimulatedNode> machines) {
@@ -47,8 +50,12 @@ final class Hosts {
       double share = Math.min(MOST_TAKEN, median * luck);
       machine.setCosts(Costs.FLEET.slowedBy(slowness));
       machine.setShareTakenByItsHost(share);
-      stallNowAndThen(machine, share);
+      shares.put(machine, share);
     }
+  }
+
+  void beginStalls() {
+    shares.forEach(this::stallNowAndThen);
   }
 
   void freeze(List<SimulatedNode> machines) {

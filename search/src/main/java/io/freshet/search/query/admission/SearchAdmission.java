@@ -45,6 +45,14 @@ public final class SearchAdmission {
    */
   private static final Duration PROVED_BY_A_HUB = Duration.ofMillis(450);
 
+  /**
+   * All hubs together may have open what one core of each shard ranks in this time. A hub gets its
+   * searches in bursts, and those that found no turn would wait a whole period.
+   */
+  private static final Duration WORK_OF_A_BURST = Duration.ofMillis(500);
+
+  private static final int LARGEST_BURST = 256;
+
   /** A kind is light if another has so many times its load. */
   private static final int TIMES_AS_HEAVY = 4;
 
@@ -253,6 +261,7 @@ public final class SearchAdmission {
   private final Set<Kind> waiting = new LinkedHashSet<>();
   private int width = 1;
   private double furtherTurns;
+  private double burstNanos;
 
   /** For all of a gateway's searches. */
   public static SearchAdmission ofGateway(Environment environment) {
@@ -288,6 +297,11 @@ public final class SearchAdmission {
     cheap.limit.shareAmong(peers);
     costly.limit.shareAmong(peers);
     furtherTurns = cheap.limit.isOneOfMany() ? FURTHER_TURNS_BEFORE_HUBS / peers : 0;
+  }
+
+  /** Says how many shards there are for each hub. */
+  public synchronized void allowBursts(double shards) {
+    burstNanos = shards * (double) WORK_OF_A_BURST.toNanos();
   }
 
   /**
@@ -421,7 +435,9 @@ public final class SearchAdmission {
       searches += one.endedIn(PROVED_BY_A_HUB, now);
       work += one.endedIn(PROVED_BY_A_HUB, now) * one.workNanos();
     }
-    return Math.max(limit.value(), Math.min(searches, TIMES_AS_HEAVY * work / kind.workNanos()));
+    double proved = Math.min(searches, TIMES_AS_HEAVY * work / kind.workNanos());
+    double burst = limit.isQueueing() ? 0 : Math.min(LARGEST_BURST, burstNanos / kind.workNanos());
+    return Math.max(limit.value(), Math.max(proved, burst));
   }
 
   private OverloadedException refusal() {

@@ -1,5 +1,11 @@
 package io.freshet.search.query.route;
 
+import com.google.common.collect.Iterables;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Arrays;
+import io.micrometer.core.instrument.Counter;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
@@ -41,12 +47,24 @@ public final class Hub {
 
   private static final int MOST_HUBS_TRIED = 3;
 
+  /** After so many a search waits for its hub's next turn, however far off that is. */
+  private static final int MOST_MISSES = 2;
+
+  /**
+   * A hub whose batches take up to so many times the median keeps its turn. The next one would get a
+   * double batch, and be slow in its turn.
+   */
+  private static final double ORDINARY_SPREAD = 1.5;
+
+  private static final int HUBS_ASKED_A_SECOND = 3;
+
   /** With so many searches a second, a gateway has enough for batches of its own. */
   private static final double BUSY_RATE = 400;
 
   private final Environment environment;
   private final Loop loop;
   private final HubOrder order;
+  private final Counter missed;
   private final UnaryOperator<CompletableFuture<Page>> timed;
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
@@ -62,6 +80,7 @@ public final class Hub {
       Consumer<Set<NodeId>> hubsInUse,
       UnaryOperator<CompletableFuture<Page>> timed) {
     this.timed = timed;
+    this.missed = environment.meters().counter("freshet.query.hub.missed");
     this.environment = environment;
     this.loop = environment.loop();
     this.order = new HubOrder(loop, environment.self(), hubsInUse);
@@ -80,7 +99,32 @@ public final class Hub {
             map.shards().size(),
             searches.perSecond(loop.nanoTime()) > BUSY_RATE ? List.of() : order.hubs());
     offer.tryNext();
+    askOneHub(offer.choices);
     return offer.page;
+  }
+
+  /**
+   * Call it about once a second. It connects to the hubs one by one and keeps their times, so that a
+   * sudden rush of searches does not also cost every hub a handshake with every gateway.
+   */
+  public void keepInTouch(ClusterMap map) {
+    follow(map);
+    for (int asked = 0; asked < HUBS_ASKED_A_SECOND; asked++) {
+      askOneHub(order.hubs());
+    }
+  }
+
+  private void askOneHub(List<NodeId> hubs) {
+    for (NodeId hub : hubs) {
+      if (link(hub).askForDepartures()) {
+        return;
+      }
+    }
+  }
+
+  /** This node's own, as a hub. */
+  public Timetable timetable() {
+    return order.timetable();
   }
 
   /** One search, on its way from hub to hub. */
@@ -91,6 +135,7 @@ public final class Hub {
     private final List<NodeId> choices;
     private final long beganNanos = loop.nanoTime();
     private final List<NodeId> tried = new ArrayList<>(1);
+    private int misses;
 
     Offer(HandedSearch search, int shards, List<NodeId> choices) {
       this.shards = shards;
@@ -108,15 +153,22 @@ public final class Hub {
       }
       long left =
           search.getTimeoutMillis() - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - beganNanos);
-      if (hub == null || hub.equals(environment.self()) || left <= 0) {
+      if (hub == null || left <= 0) {
         page.complete(Optional.empty());
         return;
       }
-      // If a second hub is stuck too, the fault is the cluster's, and moving on would not help.
+      Departures departures = link(hub).departures();
+      long now = loop.nanoTime();
       HandedSearch handed =
-          tried.isEmpty()
-              ? search
-              : search.toBuilder().setTimeoutMillis((int) left).setPersist(true).build();
+          search.toBuilder()
+              .setTimeoutMillis((int) left)
+              // If a second hub is stuck too, the fault is the cluster's, and moving on would not help.
+              .setPersist(!tried.isEmpty())
+              .setMayMiss(
+                  misses < MOST_MISSES
+                      && departures.areKnown(now)
+                      && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
+              .build();
       tried.add(hub);
       CompletableFuture<Page> call = timed.apply(link(hub).call(handed));
       Futures.cancelling(call, page);
@@ -129,6 +181,12 @@ public final class Hub {
       }
       switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
         case NO, BUSY -> page.complete(Optional.ofNullable(answer));
+        case MISSED -> {
+          misses++;
+          missed.increment();
+          tried.removeLast();
+          tryNext();
+        }
         case STUCK ->
             loop.schedule(
                 tried.size() < MOST_HUBS_TRIED
@@ -140,24 +198,38 @@ public final class Hub {
     }
 
     private @Nullable NodeId next() {
-      NodeId lastResort = null;
+      // Where one hub is down, its whole zone may be lost.
+      Set<String> doubtfulZones = new HashSet<>();
+      List<NodeId> up = new ArrayList<>(choices.size());
       for (NodeId hub : choices) {
-        if (!tried.contains(hub) && link(hub).isUp()) {
-          if (!link(hub).isAvoided() && !isBesideALostOne(hub)) {
-            return hub;
-          }
-          lastResort = lastResort == null ? hub : lastResort;
+        if (!link(hub).isUp()) {
+          doubtfulZones.add(zones.get(hub));
+        } else if (!tried.contains(hub)) {
+          up.add(hub);
         }
       }
-      return lastResort;
+      List<NodeId> fit = new ArrayList<>(up);
+      fit.removeIf(hub -> link(hub).isAvoided() || doubtfulZones.contains(zones.get(hub)));
+      return fit.isEmpty() ? Iterables.getFirst(up, null) : soonest(fit);
     }
   }
 
-  /** Its whole zone may be lost. */
-  private boolean isBesideALostOne(NodeId hub) {
-    return links.entrySet().stream()
-        .anyMatch(other ->
-            other.getValue().isDown() && Objects.equals(zones.get(other.getKey()), zones.get(hub)));
+  /** The hub that would answer first, going by its next turn and by how far it is behind most. */
+  private NodeId soonest(List<NodeId> hubs) {
+    long now = loop.nanoTime();
+    List<NodeId> known = new ArrayList<>(hubs);
+    known.removeIf(hub -> !link(hub).departures().areKnown(now) || !order.isInUse(hub));
+    if (known.isEmpty()) {
+      return hubs.getFirst();
+    }
+    long[] runs = known.stream().mapToLong(hub -> link(hub).departures().runNanos()).sorted().toArray();
+    long usual = (long) (ORDINARY_SPREAD * runs[runs.length / 2]);
+    return Collections.min(
+        known,
+        Comparator.comparingLong(hub -> {
+          Departures departures = link(hub).departures();
+          return departures.waitNanos(now) + (usual == 0 ? 0 : Math.max(0, departures.runNanos() - usual));
+        }));
   }
 
   private Spares spares() {

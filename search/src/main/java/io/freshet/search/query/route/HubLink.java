@@ -34,6 +34,7 @@ final class HubLink {
   private final Loop loop;
   private final Rpc rpc;
   private final RecentRate losses;
+  private final Departures departures = new Departures();
   private final List<CompletableFuture<Page>> calls = new ArrayList<>();
   private Loop.@Nullable Timer watch;
   private boolean probing;
@@ -66,6 +67,19 @@ final class HubLink {
     return !down;
   }
 
+  Departures departures() {
+    return departures;
+  }
+
+  /** Asks for the hub's times, which also connects to it, if that is due. Says whether it was. */
+  boolean askForDepartures() {
+    boolean due = !probing && !down && departures.areWorthAsking(loop.nanoTime());
+    if (due) {
+      probe();
+    }
+    return due;
+  }
+
   boolean isDown() {
     return down;
   }
@@ -81,6 +95,7 @@ final class HubLink {
       calls.clear();
       quietSinceNanos = loop.nanoTime();
     }
+    long sent = loop.nanoTime();
     CompletableFuture<Page> call =
         rpc.call(id, Hub.SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
     calls.add(call);
@@ -92,6 +107,7 @@ final class HubLink {
         call.whenComplete((page, _) -> {
           if (page != null) {
             heard();
+            departures.learn(page.getHubTimes(), sent);
             if (page.getDeclined() == Page.Declined.STUCK) {
               avoid();
             }
@@ -123,9 +139,10 @@ final class HubLink {
     double lost = losses.perSecond(sent) * MEMORY_OF_LOSSES.toSeconds();
     timeout = timeout.multipliedBy(1L << Math.min(Math.round(lost), MOST_DOUBLINGS));
     rpc.call(id, Hub.SEARCH, HandedSearch.getDefaultInstance(), timeout)
-        .whenComplete((_, failure) -> {
+        .whenComplete((page, _) -> {
           probing = false;
-          if (failure == null) {
+          if (page != null) {
+            departures.learn(page.getHubTimes(), sent);
             roundTripNanos = loop.nanoTime() - sent;
             heard();
           } else if (!everHeard || down || quietSinceNanos - sent <= 0) {

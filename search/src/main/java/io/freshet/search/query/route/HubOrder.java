@@ -41,6 +41,12 @@ final class HubOrder {
   private List<NodeId> settled = List.of();
 
   private List<NodeId> hubs = List.of();
+  private Set<NodeId> inUse = Set.of();
+
+  /** All hubs by the newest map, in the order of their turns. */
+  private List<NodeId> turns = List.of();
+
+  private final Timetable timetable;
   private Loop.@Nullable Timer move;
   private long moveNanos;
 
@@ -48,11 +54,21 @@ final class HubOrder {
     this.loop = loop;
     this.self = self;
     this.hubsInUse = hubsInUse;
+    this.timetable = new Timetable(loop);
   }
 
   /** This gateway's own first. */
   List<NodeId> hubs() {
     return hubs;
+  }
+
+  /** Whether this gateway has moved to it. */
+  boolean isInUse(NodeId hub) {
+    return inUse.contains(hub);
+  }
+
+  Timetable timetable() {
+    return timetable;
   }
 
   /** Says whether the map was new. */
@@ -61,6 +77,7 @@ final class HubOrder {
       return false;
     }
     mapVersion = map.version();
+    turns = Hubs.of(map);
     planned = plan(map);
     // The first few hubs of a starting cluster could not bear all searches, nor could the last few.
     if (settled.size() < planned.size() || 2 * staying(map).size() < planned.size()) {
@@ -101,7 +118,12 @@ final class HubOrder {
 
   private void arrange(ClusterMap map) {
     List<NodeId> staying = staying(map);
-    hubsInUse.accept(Set.copyOf(staying));
+    inUse = Set.copyOf(staying);
+    hubsInUse.accept(inUse);
+    // A hub that the map has dropped keeps its turn, since other gateways move later than it does.
+    if (turns.contains(self)) {
+      timetable.takeSeat(turns.indexOf(self), turns.size());
+    }
     hubs = Stream.concat(staying.stream(), planned.stream()).distinct().toList();
   }
 
@@ -121,7 +143,7 @@ final class HubOrder {
             .map(NodeInfo::id)
             .toList();
     int seat = Math.max(0, seats.indexOf(self));
-    List<NodeId> left = new ArrayList<>(Hubs.of(map));
+    List<NodeId> left = new ArrayList<>(turns);
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(self)) {
       ordered.add(self);

@@ -29,9 +29,13 @@ public final class Hubs {
 
   /**
    * The searches that a cluster can rank grow with the copies of a shard, and not with the shards.
-   * Each hub's batches cost every shard their packets, so there are no more than those need.
+   * Hubs of release 0.6.0 take no turns, so each one's batches cost every shard their packets, and
+   * there are no more than those searches need.
    */
   private static final int HUBS_A_COPY = 2;
+
+  /** Hubs that take turns add no batches. More than these would only add connections. */
+  private static final int MOST_TAKING_TURNS = 30;
 
   private static final int LEAST_GATEWAYS_A_HUB = 6;
 
@@ -73,7 +77,8 @@ public final class Hubs {
     List<NodeId> hubs = new ArrayList<>();
     int copies = map.shards().stream().mapToInt(at -> at.search().size()).sum();
     long needed = HUBS_A_COPY * Math.round((double) copies / map.shards().size());
-    long wanted = Math.max(FEWEST, Math.min(needed, gateways.size() / LEAST_GATEWAYS_A_HUB));
+    long most = map.isSince07() ? Math.max(needed, MOST_TAKING_TURNS) : needed;
+    long wanted = Math.max(FEWEST, Math.min(most, gateways.size() / LEAST_GATEWAYS_A_HUB));
     while (!fit.isEmpty() && hubs.size() < wanted) {
       NodeInfo hub = fit.stream().min(bestFirst).orElseThrow();
       fit.remove(hub);
@@ -82,6 +87,11 @@ public final class Hubs {
       hubs.add(hub.id());
     }
     return hubs;
+  }
+
+  /** Whether a gateway has more of them than it could connect to on its first searches. */
+  public static boolean areMany(ClusterMap map) {
+    return map.isSince07() && gateways(map).size() / LEAST_GATEWAYS_A_HUB > 4 * FEWEST;
   }
 
   public static List<NodeInfo> gateways(ClusterMap map) {

@@ -8,19 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The node that answers for each shard, for all searches that share one read of the cut. */
 record Plan(Cut cut, Map<SearchNode, BitSet> calls) {
-  /** The calls for some of the shards; null if the plan is known not to work for them. */
-  @Nullable Map<SearchNode, BitSet> within(BitSet shards, long nowNanos) {
+  /** The calls for some of the shards, but for those that are known not to work. */
+  Map<SearchNode, BitSet> within(BitSet shards, long nowNanos) {
     Map<SearchNode, BitSet> some = new LinkedHashMap<>();
-    int covered = 0;
     for (Map.Entry<SearchNode, BitSet> call : calls.entrySet()) {
-      if (call.getValue().intersects(shards) && !call.getKey().isDown()) {
+      if (call.getValue().intersects(shards) && !call.getKey().isDown() && !call.getKey().isLate()) {
         BitSet part = (BitSet) call.getValue().clone();
         part.and(shards);
         call.getKey().removeLacking(part, nowNanos);
-        covered += part.cardinality();
-        some.put(call.getKey(), part);
+        if (!part.isEmpty()) {
+          some.put(call.getKey(), part);
+        }
       }
     }
-    return covered == shards.cardinality() ? some : null;
+    return some;
   }
 }

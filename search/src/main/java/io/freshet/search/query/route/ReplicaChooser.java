@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
@@ -41,6 +43,12 @@ public final class ReplicaChooser {
   /** Puts a node that is reached through another behind those that are reached directly. */
   private static final double DETOUR = 1e2;
 
+  /** Puts a node that has not answered an overdue call behind most others. */
+  private static final double LATE = 10;
+
+  /** Of a range of shards, so many nodes take turns as one hub's relay. */
+  private static final int RELAYS_TO_CHOOSE_FROM = 5;
+
   /** Puts a node behind all that are not known to be in trouble. */
   private static final double LAST_RESORT = 1e6;
 
@@ -64,6 +72,10 @@ public final class ReplicaChooser {
 
   private final Map<NodeId, SearchNode> nodes = new HashMap<>();
   private final Map<NodeId, BitSet> placed = new HashMap<>();
+
+  /** By the first shard of their range. */
+  private final Map<Integer, List<NodeId>> relays = new HashMap<>();
+
   private Set<NodeId> hubs = Set.of();
   private List<NodeId> starting = List.of();
   private List<Integer> lagging = List.of();
@@ -100,6 +112,7 @@ public final class ReplicaChooser {
   /** Names the hubs that are in use, which are spared the ranking. */
   public void spare(Set<NodeId> hubsInUse) {
     hubs = hubsInUse;
+    relays.clear();
   }
 
   /** A number that differs from gateway to gateway, and never changes. */
@@ -121,26 +134,32 @@ public final class ReplicaChooser {
    * nodes, for their hits too, so that their calls share packets.
    */
   Map<SearchNode, BitSet> choose(Attempt attempt, BitSet shards, List<NodeId> tried) {
-    Map<SearchNode, BitSet> chosen = tried.isEmpty() ? shared(attempt, shards) : null;
-    if (chosen == null) {
-      chosen = cover(attempt, shards, tried);
-      if (tried.isEmpty()
-          && shards.cardinality() == attempt.map().shards().size()
-          && isWide(attempt.map())) {
-        plans.addFirst(new Plan(attempt.cut(), chosen));
-        if (plans.size() > KEPT_PLANS) {
-          plans.removeLast();
-        }
+    Plan plan = tried.isEmpty() ? planOf(attempt) : null;
+    if (plan != null) {
+      Map<SearchNode, BitSet> chosen = plan.within(shards, loop().nanoTime());
+      BitSet left = (BitSet) shards.clone();
+      chosen.values().forEach(left::andNot);
+      cover(attempt, left, tried)
+          .forEach((node, some) -> chosen.computeIfAbsent(node, _ -> new BitSet()).or(some));
+      return chosen;
+    }
+    Map<SearchNode, BitSet> chosen = cover(attempt, shards, tried);
+    if (tried.isEmpty()
+        && shards.cardinality() == attempt.map().shards().size()
+        && isWide(attempt.map())) {
+      plans.addFirst(new Plan(attempt.cut(), chosen));
+      if (plans.size() > KEPT_PLANS) {
+        plans.removeLast();
       }
     }
     return chosen;
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal cuts of different reads get plans of their own.
-  private @Nullable Map<SearchNode, BitSet> shared(Attempt attempt, BitSet shards) {
+  private @Nullable Plan planOf(Attempt attempt) {
     for (Plan plan : plans) {
       if (plan.cut() == attempt.cut()) {
-        return plan.within(shards, loop().nanoTime());
+        return plan;
       }
     }
     return null;
@@ -176,33 +195,66 @@ public final class ReplicaChooser {
   }
 
   /**
-   * The relay for a range of shards, from the shard that can best spare its cores. Nobody hedges
-   * for a relay, and a new one must connect to all its nodes, so this goes by the map and not by
-   * recent times. Each hub begins to look at a place of its own, which spreads the relays' work.
+   * The relay for a range of shards: of a few nodes, the one that has lately been quickest at it.
    */
   Optional<SearchNode> relayFor(ClusterMap map, int firstShard, int shards) {
-    return IntStream.range(0, shards)
-        .mapToObj(step -> map.placement(firstShard + Math.floorMod(seat() + step, shards)))
-        .map(at ->
-            at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList())
-        .sorted(Comparator.comparingLong(copies -> copies.stream().filter(this::isWeak).count()))
-        .flatMap(copies -> fittestRelay(copies).stream())
-        .findFirst();
+    follow(map);
+    long now = loop().nanoTime();
+    List<SearchNode> fit = new ArrayList<>();
+    for (NodeId id : relays.computeIfAbsent(firstShard, _ -> possibleRelays(map, firstShard, shards))) {
+      SearchNode node = node(id);
+      node.survey(now);
+      if (node.isDown() || node.isLate()) {
+        node.probeIfQuietFor(REVIVAL_PERIOD);
+      } else if (!node.isDetoured()) {
+        fit.add(node);
+      }
+      if (fit.size() == RELAYS_TO_CHOOSE_FROM) {
+        break;
+      }
+    }
+    return fit.stream().min(Comparator.comparingDouble(node -> node.expectedRelayNanos(now)));
   }
 
-  private Optional<SearchNode> fittestRelay(List<NodeInfo> copies) {
+  /**
+   * The fittest first: those that have run longest, of the shards that can best spare their cores.
+   * Each hub has an order of its own, which spreads the relays' work.
+   */
+  private List<NodeId> possibleRelays(ClusterMap map, int firstShard, int shards) {
     long now = loop().nanoTime();
-    return copies.stream()
-        .filter(copy -> !isWeak(copy) && !node(copy.id()).isDown() && !node(copy.id()).isDetoured())
-        .max(
-            Comparator.comparingLong((NodeInfo copy) -> -node(copy.id()).coldNanos(now))
-                .thenComparingInt(NodeInfo::speed))
-        .map(copy -> node(copy.id()));
+    Map<NodeId, Long> weakBeside = new LinkedHashMap<>();
+    for (Placement at : map.shards().subList(firstShard, firstShard + shards)) {
+      List<NodeInfo> copies =
+          at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList();
+      long weak = copies.stream().filter(this::isWeak).count();
+      copies.stream().filter(copy -> !isWeak(copy)).forEach(copy -> weakBeside.merge(copy.id(), weak, Math::max));
+    }
+    return weakBeside.keySet().stream()
+        .sorted(
+            Comparator.comparing((NodeId id) -> node(id).coldNanos(now) > 0)
+                .thenComparing(weakBeside::get)
+                .thenComparingInt(id -> Hashing.murmur3_32_fixed(seat()).hashUnencodedChars(id.address()).asInt()))
+        .toList();
   }
 
   /** Whether it takes less than its part of its shard's ranking. */
   private boolean isWeak(NodeInfo copy) {
     return !copy.isReady() || copy.slow() || hubs.contains(copy.id());
+  }
+
+  /** Keeps up what is known of the replicas of shards that this node asks for whole searches. */
+  public void survey(ClusterMap map, BitSet shards) {
+    long now = loop().nanoTime();
+    if (isWide(map)) {
+      shards.stream().forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
+    }
+  }
+
+  /** A relay has answered for so many further nodes, whom a hedge for it would have to ask. */
+  void earnFor(int calls) {
+    for (int call = 0; call < calls; call++) {
+      environment.rpc().spares().earn();
+    }
   }
 
   /** Whether a slow call may be hedged by so many others. */
@@ -222,7 +274,7 @@ public final class ReplicaChooser {
     long now = loop().nanoTime();
     ClusterMap map = attempt.map();
     SearchNode node = node(id);
-    if (node.isDown()) {
+    if (node.isDown() || node.isLate()) {
       node.probeIfQuietFor(REVIVAL_PERIOD);
     }
     BitSet shards = placedOn(id, left);
@@ -231,11 +283,17 @@ public final class ReplicaChooser {
     double price =
         node.expectedNanos(now, isFirstTry && isWide(map))
             / (node.isLocal() && !isWide(map) ? LOCAL_ADVANTAGE : 1);
+    if (isWide(map)) {
+      price += node.stallNanos(now);
+    }
     if (hubs.contains(id) && isWide(map)) {
       price = Math.min(price * HUB_BURDEN, price + MOST_HUB_BURDEN_NANOS);
     }
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
+    }
+    if (node.isLate()) {
+      price *= LATE;
     }
     if (node.isDetoured()) {
       price *= DETOUR;
@@ -250,7 +308,7 @@ public final class ReplicaChooser {
   }
 
   private SearchNode node(NodeId id) {
-    return nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment));
+    return nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment, () -> width >= LEAST_WIDE_CALLS));
   }
 
   private BitSet placedOn(NodeId node, BitSet among) {
@@ -267,6 +325,7 @@ public final class ReplicaChooser {
     mapVersion = map.version();
     placed.clear();
     plans.clear();
+    relays.clear();
     for (Placement placement : map.shards()) {
       for (NodeId node : placement.search()) {
         placed.computeIfAbsent(node, _ -> new BitSet()).set(placement.shard());

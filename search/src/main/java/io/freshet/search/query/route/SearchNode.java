@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import java.util.function.BooleanSupplier;
+import io.freshet.search.query.wire.RelayedReplies;
 import com.google.protobuf.MessageLite;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -31,9 +33,20 @@ final class SearchNode {
   /** What is known of an unused node fades, so that a node that was slow is tried again. */
   private static final double HALF_LIFE_NANOS = 1e9;
 
+  /** A search of many nodes waits for any one that is tried again, so that must be rare. */
+  private static final double HALF_LIFE_AMONG_MANY_NANOS = 3e9;
+
   /** A node that has just started is slow until it is used, so its times fade sooner. */
   private static final double HALF_LIFE_WHILE_COLD_NANOS = 4e7;
 
+  /** The mean hides that a few calls meet a whole stall, and a search waits for just those. */
+  private static final double WEIGHT_OF_LATENESS = 10;
+
+  /** Puts a node that may not even be connected behind the usual ones. */
+  private static final double UNTOLD_LATENESS_NANOS = 1e6;
+
+  private static final long SURVEY_PERIOD_NANOS = Duration.ofSeconds(12).toNanos();
+  private static final long LATENESS_LASTS_NANOS = Duration.ofMinutes(4).toNanos();
   private static final Duration COLD_FOR = Duration.ofMinutes(1);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
@@ -48,6 +61,7 @@ final class SearchNode {
 
   private final Loop loop;
   private final Rpc rpc;
+  private final BooleanSupplier isOneOfMany;
   private final SortedMap<Integer, Lack> lacks = new TreeMap<>();
 
   private int openCalls;
@@ -61,18 +75,28 @@ final class SearchNode {
   private double nanosPerOpenCall;
   private long heardNanos;
   private long timedNanos;
+  private double latenessNanos;
+  private long latenessEndsNanos;
+  private long askAgainNanos;
+  private double relayNanos;
+  private long relayedNanos;
   private boolean down;
+  private boolean late;
   private boolean probing;
   private long probedNanos;
   private long coldUntilNanos;
 
-  SearchNode(NodeId id, Environment environment) {
+  SearchNode(NodeId id, Environment environment, BooleanSupplier isOneOfMany) {
+    this.isOneOfMany = isOneOfMany;
     this.id = id;
 
     this.loop = environment.loop();
     this.rpc = environment.rpc();
     this.heardNanos = loop.nanoTime();
     this.timedNanos = heardNanos;
+    this.relayedNanos = heardNanos;
+    this.askAgainNanos = heardNanos;
+    this.latenessEndsNanos = heardNanos;
     this.probedNanos = heardNanos;
     this.coldUntilNanos = heardNanos;
   }
@@ -123,11 +147,11 @@ final class SearchNode {
    * @param mayWarm whether the call may serve to warm the node. One that is late already may not
    */
   double expectedNanos(long now, boolean mayWarm) {
-    double halfLife =
+    double faded =
         mayWarm && openCalls == 0 && coldNanos(now) > 0
-            ? HALF_LIFE_WHILE_COLD_NANOS
-            : HALF_LIFE_NANOS;
-    return LEAST_CALL_NANOS + nanosPerOpenCall * fade(now, halfLife) * (1 + openCalls);
+            ? fade(now - timedNanos, HALF_LIFE_WHILE_COLD_NANOS)
+            : fade(now);
+    return LEAST_CALL_NANOS + nanosPerOpenCall * faded * (1 + openCalls);
   }
 
   /** Takes out the shards whose views it lacked just now, and for longer the more often it did. */
@@ -165,18 +189,42 @@ final class SearchNode {
     return Futures.cancelling(call, learnt);
   }
 
-  /** Has the node put a search to others. Its time says nothing of the node's own speed. */
-  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> delegate(
-      Rpc.Method<Q, R> method, Q request, Duration timeout) {
-    CompletableFuture<R> call = rpc.call(id, method, request, timeout);
+  /** Has the node put a question to others. That time is kept apart from its own calls'. */
+  CompletableFuture<RelayedReplies> relay(QueryRequest request, Duration timeout) {
+    long sent = loop.nanoTime();
+    CompletableFuture<RelayedReplies> call = rpc.call(id, Scatter.RELAY, request, timeout);
     call.whenComplete((_, failure) -> {
+      long now = loop.nanoTime();
       if (failure == null) {
         heard();
-      } else if (!call.isCancelled()) {
-        probeIfQuietFor(Duration.ZERO);
+      } else {
+        probeIfQuietFor(Duration.ofNanos(call.isCancelled() ? now - sent : 0));
+      }
+      if (failure == null || now - sent > relayNanos) {
+        double kept = (1 - RECENCY) * fade(now - relayedNanos, HALF_LIFE_AMONG_MANY_NANOS);
+        relayNanos = kept * relayNanos + (1 - kept) * (now - sent);
+        relayedNanos = now;
       }
     });
     return call;
+  }
+
+  Duration usualRelayTime() {
+    return Duration.ofNanos((long) relayNanos);
+  }
+
+  /** How long it would take as a relay. */
+  double expectedRelayNanos(long now) {
+    return relayNanos * fade(now - relayedNanos, HALF_LIFE_AMONG_MANY_NANOS) + 2 * stallNanos(now);
+  }
+
+  /** A call to it has been hedged. It counts as late until it is next heard from. */
+  void noteLate() {
+    late = true;
+  }
+
+  boolean isLate() {
+    return late;
   }
 
   /**
@@ -185,9 +233,40 @@ final class SearchNode {
    */
   void probeIfQuietFor(Duration quiet) {
     long now = loop.nanoTime();
-    if (probing || isLocal() || Math.min(now - heardNanos, now - probedNanos) < quiet.toNanos()) {
+    if (!isLocal() && Math.min(now - heardNanos, now - probedNanos) >= quiet.toNanos()) {
+      probe(down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT.plusNanos((long) roundTripNanos));
+    }
+  }
+
+  /** What the node's stalls add to a call, for a search that waits for the slowest of many. */
+  double stallNanos(long now) {
+    return WEIGHT_OF_LATENESS * (hasToldLateness(now) ? latenessNanos : UNTOLD_LATENESS_NANOS);
+  }
+
+  boolean hasToldLateness(long now) {
+    return now - latenessEndsNanos < 0;
+  }
+
+  /** Asks how late the node tends to be, if it has not said so lately. That also connects to it. */
+  void survey(long now) {
+    if (now - askAgainNanos >= 0 && !down) {
+      askAgainNanos = now + SURVEY_PERIOD_NANOS;
+      probe(REVIVAL_TIMEOUT);
+    }
+  }
+
+  private void toldLateness(QueryReply reply) {
+    latenessNanos = 1e3 * reply.getLatenessMicros();
+    latenessEndsNanos = heardNanos + LATENESS_LASTS_NANOS;
+    // The callers of a cluster that has just started should not all ask again at once.
+    askAgainNanos = heardNanos + loop.random().nextLong(SURVEY_PERIOD_NANOS / 2, SURVEY_PERIOD_NANOS);
+  }
+
+  private void probe(Duration timeout) {
+    if (probing) {
       return;
     }
+    long now = loop.nanoTime();
     probing = true;
     if (down) {
       rpc.suspect(id);
@@ -195,13 +274,14 @@ final class SearchNode {
     rpc.call(
             id,
             BY_ANY_WAY,
-            QueryRequest.getDefaultInstance(),
-            down ? REVIVAL_TIMEOUT : PROBE_TIMEOUT.plusNanos((long) roundTripNanos))
-        .whenComplete((_, failure) -> {
+            QueryRequest.newBuilder().setAsksLateness(isOneOfMany.getAsBoolean()).build(),
+            timeout)
+        .whenComplete((reply, _) -> {
           probing = false;
           probedNanos = loop.nanoTime();
-          if (failure == null) {
+          if (reply != null) {
             heard();
+            toldLateness(reply);
           } else if (heardNanos - now <= 0 && !down) {
             down = true;
             // This one is open when a way round is found.
@@ -213,12 +293,16 @@ final class SearchNode {
   private void heard() {
     heardNanos = loop.nanoTime();
     down = false;
+    late = false;
   }
 
   private void learn(QueryRequest request, QueryReply reply, long tookNanos, int ahead) {
     if (reply.getRefusal() == QueryReply.Refusal.BUSY) {
       request.getShardsList().forEach(cut -> lacked(cut.getShard()));
       return;
+    }
+    if (request.getAsksLateness() && request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET) {
+      toldLateness(reply);
     }
     for (ShardCut cut : request.getShardsList()) {
       if (reply.getMissingShardsList().contains(cut.getShard())) {
@@ -258,10 +342,10 @@ final class SearchNode {
   }
 
   private double fade(long now) {
-    return fade(now, HALF_LIFE_NANOS);
+    return fade(now - timedNanos, isOneOfMany.getAsBoolean() ? HALF_LIFE_AMONG_MANY_NANOS : HALF_LIFE_NANOS);
   }
 
-  private double fade(long now, double halfLifeNanos) {
-    return StrictMath.pow(0.5, (now - timedNanos) / halfLifeNanos);
+  private static double fade(long passedNanos, double halfLifeNanos) {
+    return StrictMath.pow(0.5, passedNanos / halfLifeNanos);
   }
 }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.route;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -24,9 +26,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** 96 nodes. Node n holds a copy of shard n / 3, and the first of each three leads it. */
+/** 108 nodes. Node n holds a copy of shard n / 3, and the first of each three leads it. */
 class HubsTest {
-  private static final int NODES = 96;
+  private static final int NODES = 108;
+  private static final int HUBS = NODES / 6;
 
   private final Random random = new Random(1);
   private final World world = new World(1);
@@ -40,7 +43,7 @@ class HubsTest {
   @Test
   void hubsLeadNoShardShareNoneAndAreNotSlow() {
     List<Integer> hubs = hubs(node -> node < 30, _ -> false);
-    assertThat(hubs).hasSize(6).allMatch(node -> node >= 30 && node % 3 != 0);
+    assertThat(hubs).hasSize(HUBS).allMatch(node -> node >= 30 && node % 3 != 0);
     assertThat(hubs.stream().map(node -> node / 3)).doesNotHaveDuplicates();
   }
 
@@ -54,7 +57,7 @@ class HubsTest {
     List<Integer> before = hubs(_ -> false, _ -> false);
     assertThat(hubs(_ -> false, before.getFirst()::equals))
         .doesNotContain(before.getFirst())
-        .containsAll(before.subList(1, 6));
+        .containsAll(before.subList(1, HUBS));
   }
 
   @Test
@@ -65,8 +68,8 @@ class HubsTest {
 
   @Test
   void eachZoneHasAsManyHubs() {
-    assertThat(hubs(_ -> false, _ -> false).stream().map(HubsTest::zone))
-        .containsExactlyInAnyOrder(0, 0, 1, 1, 2, 2);
+    assertThat(hubs(_ -> false, _ -> false).stream().collect(groupingBy(HubsTest::zone, counting())).values())
+        .containsExactly(6L, 6L, 6L);
   }
 
   @Test
@@ -74,15 +77,15 @@ class HubsTest {
     Set<NodeId> before = follow(_ -> false);
     NodeId dead = before.iterator().next();
     assertThat(follow(node -> ids.get(node).equals(dead)))
-        .hasSize(5)
+        .hasSize(HUBS - 1)
         .isSubsetOf(before)
         .doesNotContain(dead);
 
     world.runFor(Duration.ofSeconds(7));
-    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / 6 - 3);
+    assertThat(ownHubs().filter(hub -> !before.contains(hub))).hasSizeBetween(1, NODES / HUBS - 1);
     world.runFor(Duration.ofSeconds(5));
     assertThat(ownHubs().filter(hub -> !before.contains(hub)))
-        .hasSizeBetween(NODES / 6 - 2, NODES / 6 + 1);
+        .hasSizeBetween(NODES / HUBS - 2, NODES / HUBS + 1);
   }
 
   @Test
@@ -90,7 +93,7 @@ class HubsTest {
     Set<NodeId> before = follow(_ -> false);
     follow(node -> zone(node) == 0);
     world.runFor(Duration.ofMinutes(1));
-    assertThat(ownHubs().distinct()).hasSize(4).isSubsetOf(before);
+    assertThat(ownHubs().distinct()).hasSize(2 * HUBS / 3).isSubsetOf(before);
     assertThat(follow(_ -> false)).isEqualTo(before);
   }
 
@@ -103,8 +106,8 @@ class HubsTest {
         .forEach(node -> hubs.add(gateways.get(node).hubs().getFirst()));
     assertThat(hubs.entrySet())
         .extracting(Multiset.Entry::getCount)
-        .hasSize(6)
-        .allMatch(count -> count <= 7);
+        .hasSize(HUBS)
+        .allMatch(count -> count <= 3);
   }
 
   /** Gives the hubs that are then in use. */
