@@ -40,7 +40,7 @@ final class BusyHostsScript {
     figures = new SearchFigures(simulation);
     hosts.beginStalls();
     simulation.viewers.shuffle();
-    // The gateways connect to their hubs meanwhile, and those get their word statistics.
+    // The gateways connect to their hubs meanwhile.
     simulation.viewers.searchAt(FIRST_SEARCHES);
     world.runFor(SETTLING);
     cluster.setRankingCost(RANKING);

@@ -77,7 +77,7 @@ final class Viewers {
             });
   }
 
-  /** From now on, each search asks for ten hits in an order of its own. */
+  /** From now on, each search asks for ten hits in an order of its own. It is not scored, since so young a cluster outgrows its word statistics every moment. */
   void shuffle() {
     shuffles = true;
   }
@@ -108,9 +108,11 @@ final class Viewers {
 
   private void search() {
     int hits = shuffles ? USUAL_HITS : 1 + world.random().nextInt(MOST_HITS);
-    boolean byWords = shuffles || world.random().nextBoolean();
+    boolean byWords = !shuffles && world.random().nextBoolean();
     String word = shuffles ? "w" + world.random().nextInt(1_000_000) : HotItemRanker.PLAIN_WORD;
-    String order = byWords ? "\"q\": \"" + word + "\"" : "\"sort\": [\"engagement.views:desc\"]";
+    String words = "\"q\": \"" + word + "\"";
+    String sort = "\"sort\": [\"engagement.views:desc\"]";
+    String order = shuffles ? words + ", " + sort : byWords ? words : sort;
     JsonNode body =
         Json.readTree(
             "{%s, \"limit\": %d, \"count\": true}".formatted(order, hits).getBytes(UTF_8));
@@ -124,7 +126,7 @@ final class Viewers {
         page -> {
           listener.ended(true, world.now().minus(sentAt));
           check(page, word, hits, floor);
-          if (byWords && !shuffles && !page.provisionalScores()) {
+          if (byWords && !page.provisionalScores()) {
             checkScores(page);
           }
           if (allowed != null) {
