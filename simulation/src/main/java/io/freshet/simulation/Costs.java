@@ -41,7 +41,10 @@ public record Costs(
       new Costs(
           WARM.task, WARM.packet, WARM.kilobyte, WARM.handshake, 10, Duration.ofSeconds(30), 1);
 
-  /** As the profiles of a busy fleet's hubs show, with the kernel's tunnels and the merging. The fleet has run for a while, so its connections are made. */
+  /**
+   * As the profiles of a busy fleet's hubs show, with the kernel's tunnels and the merging. The
+   * fleet has run for a while, so its connections are made.
+   */
   public static final Costs FLEET =
       new Costs(
           WARM.task,

@@ -122,8 +122,10 @@ public final class SimulatedNode {
     loop().processor().setCosts(costs);
   }
 
-  /** Lowers the speed that its later processes report, so that the cluster need not watch it for
-   * half a minute to mark it as slow. It stalls nothing. */
+  /**
+   * Lowers the speed that its later processes report, so that the cluster need not watch it for
+   * half a minute to mark it as slow. It stalls nothing.
+   */
   public void setShareTakenByItsHost(double share) {
     shareTaken = share;
   }

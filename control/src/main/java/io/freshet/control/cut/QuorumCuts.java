@@ -1,6 +1,5 @@
 package io.freshet.control.cut;
 
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.Cuts;
@@ -12,6 +11,7 @@ import io.freshet.runtime.UnavailableException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The cut as one node reads and raises it, through the keepers that its layout names. */
 public final class QuorumCuts implements Cuts {
@@ -62,8 +62,7 @@ public final class QuorumCuts implements Cuts {
     if (registers.isEmpty()) {
       return notPlaced();
     }
-    List<CompletableFuture<List<Long>>> ranges =
-        registers.stream().map(read).toList();
+    List<CompletableFuture<List<Long>>> ranges = registers.stream().map(read).toList();
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture[]::new))
         .thenApply(_ -> {
           List<Long> cut = new ArrayList<>();

@@ -1,12 +1,12 @@
 package io.freshet.control.cut;
 
-import java.util.ArrayList;
 import io.freshet.control.group.Callbacks;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Releases;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.UnavailableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

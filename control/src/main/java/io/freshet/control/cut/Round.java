@@ -229,7 +229,8 @@ final class Round {
       boolean othersAreAsked = asked.cardinality() > answers.keepers().size();
       env.loop()
           .schedule(
-              othersAreAsked && !isHurried ? WRITE_BACK_AFTER : Duration.ZERO, () -> writeBack(epochNumber));
+              othersAreAsked && !isHurried ? WRITE_BACK_AFTER : Duration.ZERO,
+              () -> writeBack(epochNumber));
     }
   }
 

@@ -23,7 +23,8 @@ final class BestHits {
         .clearHits()
         .clearNeighbours()
         .addAllHits(Iterables.filter(reply.getHitsList(), hit -> isWithin(hit, byWords)))
-        .addAllNeighbours(Iterables.filter(reply.getNeighboursList(), hit -> isWithin(hit, byVector)))
+        .addAllNeighbours(
+            Iterables.filter(reply.getNeighboursList(), hit -> isWithin(hit, byVector)))
         .build();
   }
 
@@ -45,7 +46,8 @@ final class BestHits {
 
   private boolean hasSkippedANearOne(QueryReply reply) {
     return reply.hasLeastCosine()
-        && (byVector.size() < depth || (depth > 0 && reply.getLeastCosine() > byVector.getLast().getScore()));
+        && (byVector.size() < depth
+            || (depth > 0 && reply.getLeastCosine() > byVector.getLast().getScore()));
   }
 
   private boolean reaches(List<RankedItem> own, int count, List<RankedItem> best) {

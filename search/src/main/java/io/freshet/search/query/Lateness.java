@@ -6,9 +6,9 @@ import java.time.Duration;
 
 /**
  * How long a message waits for this node's loop, on average. The node measures it by how late its
- * timers are, which shows a host that stalls the machine, busy cores and a busy loop alike. A caller
- * would need hundreds of calls to learn as much, since most calls to a bad machine are quick too. On
- * the loop only.
+ * timers are, which shows a host that stalls the machine, busy cores and a busy loop alike. A
+ * caller would need hundreds of calls to learn as much, since most calls to a bad machine are quick
+ * too. On the loop only.
  */
 final class Lateness {
   private static final Duration PERIOD = Duration.ofMillis(20);

@@ -1,6 +1,5 @@
 package io.freshet.search.query;
 
-import io.freshet.search.query.route.Timetable;
 import static io.freshet.runtime.Futures.cause;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import io.freshet.search.query.admission.SearchAdmission.Ticket;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ShardsUnansweredException;
+import io.freshet.search.query.route.Timetable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,5 @@
 package io.freshet.search.query;
 
-import java.util.concurrent.Executor;
-import io.freshet.search.query.wire.HubTimes;
-import io.freshet.search.query.route.Timetable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -45,12 +42,14 @@ import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Hub;
 import io.freshet.search.query.route.Hubs;
 import io.freshet.search.query.route.ReplicaChooser;
+import io.freshet.search.query.route.Timetable;
 import io.freshet.search.query.statistics.WordErasure;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.HandedSearch;
+import io.freshet.search.query.wire.HubTimes;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
@@ -61,6 +60,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -165,7 +165,11 @@ public final class QueryCoordinator {
 
   private void keepInTouchWithHubs() {
     ClusterMap map = cluster.map();
-    if (map != null && map.configuration() != null && map.isReady(self) && replicas.isWide(map) && Hubs.areMany(map)) {
+    if (map != null
+        && map.configuration() != null
+        && map.isReady(self)
+        && replicas.isWide(map)
+        && Hubs.areMany(map)) {
       hub.keepInTouch(map);
     }
   }
@@ -734,7 +738,10 @@ public final class QueryCoordinator {
   }
 
   private <T> CompletableFuture<T> start(
-      OpenQuery<T> query, Fence waitFor, Supplier<CompletableFuture<Boolean>> turn, Executor onTheLoop) {
+      OpenQuery<T> query,
+      Fence waitFor,
+      Supplier<CompletableFuture<Boolean>> turn,
+      Executor onTheLoop) {
     if (cluster.map() == null) {
       return failedFuture(new UnavailableException("this node has not joined a cluster yet"));
     }

@@ -1,7 +1,5 @@
 package io.freshet.search.query;
 
-import java.util.Collections;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -12,23 +10,21 @@ import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.PageCursor;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
-import io.freshet.search.query.wire.Search;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Merges the rankings of several nodes into one page. */
 final class Rankings {
   /** The usual constant of reciprocal rank fusion. It keeps one first place from deciding alone. */
   private static final float FUSION_OFFSET = 60;
 
-  private static final Comparator<RankedItem> BY_ID = (one, other) -> compare(one.getId(), other.getId());
+  private static final Comparator<RankedItem> BY_ID =
+      (one, other) -> compare(one.getId(), other.getId());
 
   static final Comparator<RankedItem> BY_KEY =
       (one, other) -> {

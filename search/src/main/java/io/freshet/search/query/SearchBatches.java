@@ -1,8 +1,8 @@
 package io.freshet.search.query;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
@@ -234,7 +234,8 @@ final class SearchBatches {
         Member member = members.get(number);
         List<Scatter.Part> own =
             parts.stream().filter(part -> part.shards().intersects(member.shards())).toList();
-        failAllWith(Scatter.whole(own).thenAccept(all -> give(member, repliesFor(number, all), all)));
+        failAllWith(
+            Scatter.whole(own).thenAccept(all -> give(member, repliesFor(number, all), all)));
       }
       if (!replicas.isWide(attempt.map())) {
         reads.rankingUntil(members.size(), Scatter.whole(parts));
@@ -244,7 +245,9 @@ final class SearchBatches {
     private List<QueryReply> repliesFor(int member, Gathered all) {
       List<QueryReply> replies = new ArrayList<>();
       for (QueryReply node : all.replies()) {
-        node.getMembersList().stream().filter(reply -> reply.getMember() == member).forEach(replies::add);
+        node.getMembersList().stream()
+            .filter(reply -> reply.getMember() == member)
+            .forEach(replies::add);
       }
       return replies;
     }

@@ -1,6 +1,5 @@
 package io.freshet.search.query;
 
-import io.freshet.search.query.wire.QueryRequest;
 import static io.freshet.search.query.TestCluster.ids;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.TestCluster.Node;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
@@ -298,11 +298,16 @@ class ReadPathTest {
     searchEvery(Duration.ofMillis(20), 10);
     cluster.declareReady(cold.process.id());
     List<Network.Message> rankings = new ArrayList<>();
-    cluster.world.network().observe(message -> {
-      if (message.to().equals(cold.process.id()) && message.body() instanceof QueryRequest call && call.hasRank()) {
-        rankings.add(message);
-      }
-    });
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          if (message.to().equals(cold.process.id())
+              && message.body() instanceof QueryRequest call
+              && call.hasRank()) {
+            rankings.add(message);
+          }
+        });
     searchEvery(Duration.ofMillis(20), 500);
     assertThat(rankings).hasSizeBetween(40, 250);
   }

@@ -1,7 +1,5 @@
 package io.freshet.search.query;
 
-import io.freshet.search.query.wire.QueryRequest;
-import io.freshet.simulation.Network;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.control.ClusterMap;
@@ -35,7 +33,9 @@ import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
 import io.freshet.search.query.execute.RefusedException;
 import io.freshet.search.query.wire.QueryReply.Refusal;
+import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.WordCounts;
+import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.nio.file.Path;
@@ -296,8 +296,12 @@ final class TestCluster implements AutoCloseable, ClusterView {
   void keepOneGateway() {
     SortedMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());
     members.replaceAll((id, node) ->
-        id.equals(gateway().process.id()) ? node : new NodeInfo(id, Set.of(Role.SEARCH), "", "", true, false));
-    map = new ClusterMap(map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());
+        id.equals(gateway().process.id())
+            ? node
+            : new NodeInfo(id, Set.of(Role.SEARCH), "", "", true, false));
+    map =
+        new ClusterMap(
+            map.version() + 1, "test", members, map.shards(), CONFIGURATION, new TreeMap<>());
   }
 
   /** Whether some replica's newest view has both a segment on disk and docs that are not in one. */

@@ -1,14 +1,14 @@
 package io.freshet.testbed.simulate;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Costs;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**

@@ -93,7 +93,9 @@ final class UnevenScript {
     referee.tell("the searches are steady");
     watch(3, WITHOUT_A_MACHINE);
 
-    freeze("a relay", List.of(mostAsked(Scatter.RELAY.name())), WITHOUT_A_MACHINE);
+    boolean hasRelays = !callsOf(Scatter.RELAY.name()).isEmpty();
+    String busiest = (hasRelays ? Scatter.RELAY : Scatter.QUERY).name();
+    freeze(hasRelays ? "a relay" : "a replica", List.of(mostAsked(busiest)), WITHOUT_A_MACHINE);
     freeze("a hub", List.of(mostAsked(Hub.SEARCH.name())), WITHOUT_A_MACHINE);
     freeze("a zone", cluster.zone(0), WITHOUT_A_ZONE);
     restartCold(fastestBeside(mostAsked(Hub.SEARCH.name())));

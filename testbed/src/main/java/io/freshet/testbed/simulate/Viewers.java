@@ -77,7 +77,10 @@ final class Viewers {
             });
   }
 
-  /** From now on, each search asks for ten hits in an order of its own. It is not scored, since so young a cluster outgrows its word statistics every moment. */
+  /**
+   * From now on, each search asks for ten hits in an order of its own. It is not scored, since so
+   * young a cluster outgrows its word statistics every moment.
+   */
   void shuffle() {
     shuffles = true;
   }

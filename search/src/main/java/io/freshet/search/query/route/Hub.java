@@ -1,13 +1,8 @@
 package io.freshet.search.query.route;
 
-import com.google.common.collect.Iterables;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Arrays;
-import io.micrometer.core.instrument.Counter;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -19,12 +14,15 @@ import io.freshet.runtime.Spares.Use;
 import io.freshet.search.query.admission.RecentRate;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.Page;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -51,8 +49,8 @@ public final class Hub {
   private static final int MOST_MISSES = 2;
 
   /**
-   * A hub whose batches take up to so many times the median keeps its turn. The next one would get a
-   * double batch, and be slow in its turn.
+   * A hub whose batches take up to so many times the median keeps its turn. The next one would get
+   * a double batch, and be slow in its turn.
    */
   private static final double ORDINARY_SPREAD = 1.5;
 
@@ -104,8 +102,8 @@ public final class Hub {
   }
 
   /**
-   * Call it about once a second. It connects to the hubs one by one and keeps their times, so that a
-   * sudden rush of searches does not also cost every hub a handshake with every gateway.
+   * Call it about once a second. It connects to the hubs one by one and keeps their times, so that
+   * a sudden rush of searches does not also cost every hub a handshake with every gateway.
    */
   public void keepInTouch(ClusterMap map) {
     follow(map);
@@ -162,7 +160,8 @@ public final class Hub {
       HandedSearch handed =
           search.toBuilder()
               .setTimeoutMillis((int) left)
-              // If a second hub is stuck too, the fault is the cluster's, and moving on would not help.
+              // If a second hub is stuck too, the fault is the cluster's, and moving on would not
+              // help.
               .setPersist(!tried.isEmpty())
               .setMayMiss(
                   misses < MOST_MISSES
@@ -222,13 +221,15 @@ public final class Hub {
     if (known.isEmpty()) {
       return hubs.getFirst();
     }
-    long[] runs = known.stream().mapToLong(hub -> link(hub).departures().runNanos()).sorted().toArray();
+    long[] runs =
+        known.stream().mapToLong(hub -> link(hub).departures().runNanos()).sorted().toArray();
     long usual = (long) (ORDINARY_SPREAD * runs[runs.length / 2]);
     return Collections.min(
         known,
         Comparator.comparingLong(hub -> {
           Departures departures = link(hub).departures();
-          return departures.waitNanos(now) + (usual == 0 ? 0 : Math.max(0, departures.runNanos() - usual));
+          return departures.waitNanos(now)
+              + (usual == 0 ? 0 : Math.max(0, departures.runNanos() - usual));
         }));
   }
 

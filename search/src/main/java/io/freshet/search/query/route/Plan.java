@@ -4,7 +4,6 @@ import io.freshet.model.Cut;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The node that answers for each shard, for all searches that share one read of the cut. */
 record Plan(Cut cut, Map<SearchNode, BitSet> calls) {
@@ -12,7 +11,9 @@ record Plan(Cut cut, Map<SearchNode, BitSet> calls) {
   Map<SearchNode, BitSet> within(BitSet shards, long nowNanos) {
     Map<SearchNode, BitSet> some = new LinkedHashMap<>();
     for (Map.Entry<SearchNode, BitSet> call : calls.entrySet()) {
-      if (call.getValue().intersects(shards) && !call.getKey().isDown() && !call.getKey().isLate()) {
+      if (call.getValue().intersects(shards)
+          && !call.getKey().isDown()
+          && !call.getKey().isLate()) {
         BitSet part = (BitSet) call.getValue().clone();
         part.and(shards);
         call.getKey().removeLacking(part, nowNanos);

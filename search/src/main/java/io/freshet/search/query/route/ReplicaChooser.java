@@ -1,7 +1,6 @@
 package io.freshet.search.query.route;
 
 import com.google.common.hash.Hashing;
-import java.util.ArrayList;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
@@ -13,6 +12,7 @@ import io.freshet.runtime.Spares.Use;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which node answers for which shard, and when a call is worth hedging. */
@@ -201,7 +200,8 @@ public final class ReplicaChooser {
     follow(map);
     long now = loop().nanoTime();
     List<SearchNode> fit = new ArrayList<>();
-    for (NodeId id : relays.computeIfAbsent(firstShard, _ -> possibleRelays(map, firstShard, shards))) {
+    for (NodeId id :
+        relays.computeIfAbsent(firstShard, _ -> possibleRelays(map, firstShard, shards))) {
       SearchNode node = node(id);
       node.survey(now);
       if (node.isDown() || node.isLate()) {
@@ -227,13 +227,16 @@ public final class ReplicaChooser {
       List<NodeInfo> copies =
           at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList();
       long weak = copies.stream().filter(this::isWeak).count();
-      copies.stream().filter(copy -> !isWeak(copy)).forEach(copy -> weakBeside.merge(copy.id(), weak, Math::max));
+      copies.stream()
+          .filter(copy -> !isWeak(copy))
+          .forEach(copy -> weakBeside.merge(copy.id(), weak, Math::max));
     }
     return weakBeside.keySet().stream()
         .sorted(
             Comparator.comparing((NodeId id) -> node(id).coldNanos(now) > 0)
                 .thenComparing(weakBeside::get)
-                .thenComparingInt(id -> Hashing.murmur3_32_fixed(seat()).hashUnencodedChars(id.address()).asInt()))
+                .thenComparingInt(id ->
+                    Hashing.murmur3_32_fixed(seat()).hashUnencodedChars(id.address()).asInt()))
         .toList();
   }
 
@@ -246,7 +249,8 @@ public final class ReplicaChooser {
   public void survey(ClusterMap map, BitSet shards) {
     long now = loop().nanoTime();
     if (isWide(map)) {
-      shards.stream().forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
+      shards.stream()
+          .forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
     }
   }
 
@@ -308,7 +312,8 @@ public final class ReplicaChooser {
   }
 
   private SearchNode node(NodeId id) {
-    return nodes.computeIfAbsent(id, _ -> new SearchNode(id, environment, () -> width >= LEAST_WIDE_CALLS));
+    return nodes.computeIfAbsent(
+        id, _ -> new SearchNode(id, environment, () -> width >= LEAST_WIDE_CALLS));
   }
 
   private BitSet placedOn(NodeId node, BitSet among) {

@@ -1,8 +1,5 @@
 package io.freshet.search.query.route;
 
-import java.util.function.BooleanSupplier;
-import io.freshet.search.query.wire.RelayedReplies;
-import com.google.protobuf.MessageLite;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -10,12 +7,14 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * One search node as this gateway has lately found it: how fast, how busy, and whether it is up.
@@ -259,7 +258,8 @@ final class SearchNode {
     latenessNanos = 1e3 * reply.getLatenessMicros();
     latenessEndsNanos = heardNanos + LATENESS_LASTS_NANOS;
     // The callers of a cluster that has just started should not all ask again at once.
-    askAgainNanos = heardNanos + loop.random().nextLong(SURVEY_PERIOD_NANOS / 2, SURVEY_PERIOD_NANOS);
+    askAgainNanos =
+        heardNanos + loop.random().nextLong(SURVEY_PERIOD_NANOS / 2, SURVEY_PERIOD_NANOS);
   }
 
   private void probe(Duration timeout) {
@@ -301,7 +301,8 @@ final class SearchNode {
       request.getShardsList().forEach(cut -> lacked(cut.getShard()));
       return;
     }
-    if (request.getAsksLateness() && request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET) {
+    if (request.getAsksLateness()
+        && request.getQuestionCase() != QueryRequest.QuestionCase.QUESTION_NOT_SET) {
       toldLateness(reply);
     }
     for (ShardCut cut : request.getShardsList()) {
@@ -342,7 +343,9 @@ final class SearchNode {
   }
 
   private double fade(long now) {
-    return fade(now - timedNanos, isOneOfMany.getAsBoolean() ? HALF_LIFE_AMONG_MANY_NANOS : HALF_LIFE_NANOS);
+    return fade(
+        now - timedNanos,
+        isOneOfMany.getAsBoolean() ? HALF_LIFE_AMONG_MANY_NANOS : HALF_LIFE_NANOS);
   }
 
   private static double fade(long passedNanos, double halfLifeNanos) {

@@ -68,7 +68,10 @@ class HubsTest {
 
   @Test
   void eachZoneHasAsManyHubs() {
-    assertThat(hubs(_ -> false, _ -> false).stream().collect(groupingBy(HubsTest::zone, counting())).values())
+    assertThat(
+            hubs(_ -> false, _ -> false).stream()
+                .collect(groupingBy(HubsTest::zone, counting()))
+                .values())
         .containsExactly(6L, 6L, 6L);
   }
 
