@@ -3,21 +3,28 @@ package io.freshet.assembly;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
+import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.memory.HeapShare;
 import io.freshet.search.replica.RecordBatch;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.staging.wire.FetchReply;
+import io.freshet.staging.wire.FetchRequest;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,14 +40,21 @@ final class IndexLinks {
   /** The share of a build that is done when its scan ends. The rest is catching up. */
   private static final double SHARE_OF_SCAN = 0.99;
 
+  private static final long MOST_BYTES_READ_AHEAD = 8 << 20;
+
   final long index;
 
+  private final Environment env;
   private final ClusterView cluster;
+  private final GenerationSource source;
   private final int shard;
   private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
   private List<String> misfits = List.of();
+  private @Nullable SharedScan shared;
 
-  IndexLinks(ClusterView cluster, int shard, long index) {
+  IndexLinks(Environment env, ClusterView cluster, GenerationSource source, int shard, long index) {
+    this.env = env;
+    this.source = source;
     this.cluster = cluster;
     this.shard = shard;
     this.index = index;
@@ -111,6 +125,44 @@ final class IndexLinks {
                   >= COPIES_BEFORE_RELEASE;
       link.judge(map, front, cutWaitedNanos, isSpare);
     }
+    stepSharedScan();
+  }
+
+  /** The page is null if the index cannot take it. */
+  CompletableFuture<@Nullable ScanPage> page(NodeId node, FetchRequest.Builder request) {
+    if (isBeingBuilt() && request.getFrom().isEmpty() && (shared == null || shared.isOver())) {
+      long bytes = Math.min(env.bytesFor(HeapShare.FETCH_REPLY) / 2, MOST_BYTES_READ_AHEAD);
+      shared = new SharedScan(env.loop(), bytes, request, this::readPage);
+    }
+    CompletableFuture<@Nullable ScanPage> page = shared == null ? null : shared.ask(node, request);
+    stepSharedScan();
+    return page != null ? page : readPage(request);
+  }
+
+  private void stepSharedScan() {
+    SharedScan scan = shared;
+    if (scan == null || scan.isOver()) {
+      shared = null;
+      return;
+    }
+    ClusterMap map = requireNonNull(cluster.map());
+    scan.step(
+        Maps.filterEntries(
+                links,
+                link ->
+                    map.isAlive(link.getKey())
+                        && !requireNonNull(map.nodes().get(link.getKey())).hasBadDisk()
+                        && link.getValue().mayBeginAScan(scan.after()))
+            .keySet());
+  }
+
+  private CompletableFuture<@Nullable ScanPage> readPage(FetchRequest.Builder request) {
+    return source
+        .catchUp(request)
+        .thenApply(reply -> {
+          Generation.Builder records = build(request.getAfter(), reply);
+          return records == null ? null : new ScanPage(records.build(), reply.getNext());
+        });
   }
 
   Stream<ReplicaLink> othersThan(ReplicaLink link) {
@@ -149,6 +201,10 @@ final class IndexLinks {
     }
     Misfits found = isBeingBuilt() ? new Misfits(configuration(), configuration) : null;
     RecordBuilder builder = new RecordBuilder(configuration);
+    // A second index starts with the records of the one that serves.
+    RecordBuilder served = isBeingBuilt() && after == 0 ? new RecordBuilder(configuration()) : null;
+    BitSet asServed = new BitSet();
+    int place = 0;
     RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
     for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
       ItemId id = ItemId.fromUtf8(in.sized());
@@ -156,7 +212,9 @@ final class IndexLinks {
       if (found != null) {
         found.check(id, row);
       }
-      records.add(builder.build(id, row));
+      ItemRecord record = builder.build(id, row);
+      asServed.set(place++, served != null && record.equals(served.build(id, row)));
+      records.add(record);
     }
     if (found != null && !found.examples().isEmpty()) {
       misfits = found.examples();
@@ -168,6 +226,7 @@ final class IndexLinks {
         .setAsOf(reply.getAsOf())
         .setConfiguration(reply.getConfiguration())
         .putAllMarks(reply.getMarksMap())
+        .setAsServed(ByteString.copyFrom(asServed.toByteArray()))
         .setRecords(records.encoded());
   }
 

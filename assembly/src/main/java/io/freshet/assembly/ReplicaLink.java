@@ -21,6 +21,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,6 +85,9 @@ final class ReplicaLink {
   private final Rest rest;
   private @Nullable ReplicaState state;
   private @Nullable Scan scan;
+
+  /** A page that gets no answer is sent again, so a stall does not cost the pages before it. */
+  private @Nullable Scan scanBeforePage;
 
   /** A scan's page goes only once the one before it has been accepted. */
   private CompletableFuture<Boolean> lastAnswer = CompletableFuture.completedFuture(true);
@@ -225,6 +229,11 @@ final class ReplicaLink {
         : ItemId.fromUtf8(scan.next().toByteArray());
   }
 
+  /** Whether it has yet to take the first page of a scan from this sequence, if it needs one. */
+  boolean mayBeginAScan(long after) {
+    return !hasApplied(after + 1) && !takesNothing() && scanPosition() == null;
+  }
+
   void publish(Generation generation) {
     promised = Math.max(promised, generation.getThrough());
     send(ReplicaMethods.PUBLISH, publications.get().setGeneration(generation).build());
@@ -275,50 +284,80 @@ final class ReplicaLink {
   }
 
   private void catchUp(ReplicaState known, long front, boolean paced) {
+    if (scan != null && scan.incarnation() != known.getIncarnation()) {
+      scan = null;
+    }
     Scan running = scan;
-    long after = running != null ? running.after() : known.getOldest();
-    FetchRequest.Builder request =
-        FetchRequest.newBuilder().setAfter(after).setFence(Math.max(front, known.getNewest()));
-    if (running != null) {
-      // What changes meanwhile comes after the scan in any case, so a page need not reach the
-      // front.
-      request
-          .setFence(Math.max(known.getNewest(), running.fence()))
-          .setScan(true)
-          .setFrom(running.next());
-    }
-    if (paced) {
-      request.setLimit(running != null ? BuildPace.ROWS_PER_PAGE : BuildPace.SEQUENCES_PER_PIECE);
-    }
     afterPiece = false;
     fetchedAtNanos = env.loop().nanoTime();
     fetching = true;
+    if (running != null) {
+      goOn(running, known, paced);
+      return;
+    }
+    long after = known.getOldest();
+    FetchRequest.Builder request =
+        FetchRequest.newBuilder()
+            .setAfter(after)
+            .setFence(Math.max(front, known.getNewest()))
+            .setLimit(paced ? BuildPace.SEQUENCES_PER_PIECE : 0);
+    whenFetched(
+        source.catchUp(request),
+        reply -> {
+          if (!index.isKnownTo(reply) || scan != null) {
+            pause();
+          } else if (reply.getTooOld() && rest.beginInPlaceOfAScan()) {
+            LOG.info("A load goes on without the search replica on {}, which is far behind", node);
+          } else if (reply.getTooOld()
+              || (paced && after == 0 && reply.getThrough() < reply.getAsOf())) {
+            // A build prefers a scan, which gives each item once and is not read on the loop.
+            scan =
+                new Scan(
+                    known.getIncarnation(),
+                    after,
+                    reply.getAsOf(),
+                    Long.MAX_VALUE,
+                    ByteString.EMPTY);
+          } else {
+            publishNoticed(after, reply);
+          }
+        });
+  }
+
+  /**
+   * What changes meanwhile comes after the scan in any case, so a page need not reach the front.
+   */
+  private void goOn(Scan running, ReplicaState known, boolean paced) {
+    FetchRequest.Builder request =
+        FetchRequest.newBuilder()
+            .setAfter(running.after())
+            .setFence(Math.max(known.getNewest(), running.fence()))
+            .setScan(true)
+            .setFrom(running.next())
+            .setLimit(paced ? BuildPace.ROWS_PER_PAGE : 0);
+    whenFetched(
+        index.page(node, request),
+        page -> {
+          if (running.equals(scan)) {
+            publishPage(running, page);
+          } else {
+            pause();
+          }
+        });
+  }
+
+  /** Goes on once the last publication has its answer too. It pauses if nothing was fetched. */
+  private <T> void whenFetched(CompletableFuture<? extends @Nullable T> fetch, Consumer<T> next) {
     Futures.guard(
         env.loop(),
-        source
-            .catchUp(request)
-            .thenCombine(lastAnswer, (reply, _) -> reply)
-            .handle((reply, failure) -> {
+        fetch
+            .thenCombine(lastAnswer, (fetched, _) -> fetched)
+            .handle((fetched, _) -> {
               fetching = false;
-              if (failure != null || !index.isKnownTo(reply) || !Objects.equals(running, scan)) {
+              if (fetched == null) {
                 pause();
-              } else if (running != null) {
-                publishPage(running, reply);
-              } else if (reply.getTooOld() && rest.beginInPlaceOfAScan()) {
-                LOG.info(
-                    "A load goes on without the search replica on {}, which is far behind", node);
-              } else if (reply.getTooOld()
-                  || (paced && after == 0 && reply.getThrough() < reply.getAsOf())) {
-                // A build prefers a scan, which gives each item once and is not read on the loop.
-                scan =
-                    new Scan(
-                        known.getIncarnation(),
-                        after,
-                        reply.getAsOf(),
-                        Long.MAX_VALUE,
-                        ByteString.EMPTY);
               } else {
-                publishNoticed(after, reply);
+                next.accept(fetched);
               }
               changed.run();
               return true;
@@ -337,21 +376,18 @@ final class ReplicaLink {
   }
 
   /** Only the last page moves the replica on, since only all of them together cover the range. */
-  private void publishPage(Scan running, FetchReply page) {
-    Generation.Builder piece = index.build(running.after(), page);
-    if (piece == null) {
-      pause();
-      return;
-    }
-    long through = Math.min(running.through(), page.getAsOf());
-    boolean last = page.getNext().isEmpty();
+  private void publishPage(Scan running, ScanPage page) {
+    long through = Math.min(running.through(), page.asOf());
+    boolean last = page.next().isEmpty();
+    scanBeforePage = running;
     scan =
         last
             ? null
-            : new Scan(
-                running.incarnation(), running.after(), page.getAsOf(), through, page.getNext());
+            : new Scan(running.incarnation(), running.after(), page.asOf(), through, page.next());
     publishPiece(
-        piece.setIncarnation(running.incarnation()).setThrough(last ? through : running.after()));
+        page.records().toBuilder()
+            .setIncarnation(running.incarnation())
+            .setThrough(last ? through : running.after()));
   }
 
   private void publishPiece(Generation.Builder piece) {
@@ -391,8 +427,12 @@ final class ReplicaLink {
                 }
               }
               if (failure != null || (publication.hasGeneration() && !reply.getAccepted())) {
-                // A scan with a page missing would skip rows, so it starts again.
-                scan = null;
+                if (failure == null) {
+                  // A scan with a page missing would skip rows, so it starts again.
+                  scan = null;
+                } else if (publication.getGeneration().getIncarnation() != 0) {
+                  scan = scanBeforePage;
+                }
                 promised = OUT_OF_STEP;
                 pause();
               }

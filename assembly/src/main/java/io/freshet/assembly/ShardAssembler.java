@@ -183,7 +183,7 @@ final class ShardAssembler {
     indexes.removeIf(index -> configuration.ofIndex(index.index) == null);
     for (Configuration wanted : configuration.indexes()) {
       if (indexes.stream().noneMatch(index -> index.index == wanted.index())) {
-        indexes.add(new IndexLinks(cluster, shard, wanted.index()));
+        indexes.add(new IndexLinks(env, cluster, source, shard, wanted.index()));
       }
     }
     for (IndexLinks index : indexes) {

@@ -3,6 +3,7 @@ package io.freshet.search;
 import com.google.common.collect.Multimap;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,16 @@ public interface ShardIndex extends AutoCloseable {
    * @param configuration knows every field in the records; later ones only add groups and fields
    */
   void apply(Configuration configuration, List<ItemRecord> records, Progress progress);
+
+  /**
+   * The same for an index that may have {@linkplain Factory#inherit inherited} its items.
+   *
+   * @param asServed the places of the records that the index which serves would hold too
+   */
+  default void apply(
+      Configuration configuration, List<ItemRecord> records, BitSet asServed, Progress progress) {
+    apply(configuration, records, progress);
+  }
 
   /**
    * Lets the index do its upkeep while no generation comes.

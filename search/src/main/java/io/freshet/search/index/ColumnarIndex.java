@@ -4,7 +4,6 @@ import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Lists;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemRecord;
@@ -29,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -199,12 +199,18 @@ final class ColumnarIndex implements ShardIndex {
 
   @Override
   public void apply(Configuration configuration, List<ItemRecord> changed, Progress reached) {
+    apply(configuration, changed, new BitSet(), reached);
+  }
+
+  @Override
+  public void apply(
+      Configuration configuration, List<ItemRecord> changed, BitSet asServed, Progress reached) {
     change(() -> {
       if (configuration.version() != configurationVersion) {
         fields.extendTo(configuration);
         configurationVersion = configuration.version();
       }
-      write(changed);
+      write(changed, asServed);
       progress = reached;
       if (inherited != null && reached.oldest() > 0) {
         inherited.removeTheRest();
@@ -220,10 +226,13 @@ final class ColumnarIndex implements ShardIndex {
     });
   }
 
-  private void write(List<ItemRecord> changed) throws IOException {
-    for (List<ItemRecord> batch : Lists.partition(changed, RecordIndexer.BATCH)) {
-      List<ItemRecord> decoded = new ArrayList<>(batch);
-      bytesSinceUpkeep += writer.write(inherited == null ? decoded : inherited.revise(decoded));
+  private void write(List<ItemRecord> changed, BitSet asServed) throws IOException {
+    for (int from = 0, to; from < changed.size(); from = to) {
+      to = Math.min(changed.size(), from + RecordIndexer.BATCH);
+      List<ItemRecord> decoded = new ArrayList<>(changed.subList(from, to));
+      bytesSinceUpkeep +=
+          writer.write(
+              inherited == null ? decoded : inherited.revise(decoded, asServed.get(from, to)));
       if (bytesSinceUpkeep > BYTES_BETWEEN_UPKEEP) {
         upkeep();
       }

@@ -17,9 +17,14 @@ import io.freshet.search.index.records.RecordStore;
 import io.freshet.search.index.records.RecordStore.Held;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The items that a second index took over with the first one's files, and that staging's scan has
@@ -74,25 +79,75 @@ final class InheritedItems {
    * Revises the inherited items among these records, and returns the other records.
    *
    * @param batch each with all its values, as the records of a build are
+   * @param asServed the places of those that the old configuration makes in the same way
    */
-  List<ItemRecord> revise(List<ItemRecord> batch) throws IOException {
-    List<ItemRecord> others = new ArrayList<>();
+  List<ItemRecord> revise(List<ItemRecord> batch, BitSet asServed) throws IOException {
     Held[] found = records.findAll(batch);
-    Stream.of(found).filter(this::isInherited).forEach(held -> records.willRead(held.ordinal()));
+    // Records lie in no order of the scan, so on a full machine each read would wait for the disk.
+    BitSet unread = new BitSet();
+    for (int i = 0; i < found.length; i++) {
+      if (isInherited(found[i]) && asServed.get(i) && isAsNew(found[i], batch.get(i))) {
+        unread.set(i);
+      } else if (isInherited(found[i])) {
+        records.willRead(found[i].ordinal());
+      }
+    }
     records.prefetch();
+    Iterator<@Nullable Fields[]> texts = codedTexts(batch, found, unread).iterator();
+    List<ItemRecord> others = new ArrayList<>();
     for (int i = 0; i < found.length; i++) {
       Held held = found[i];
+      ItemRecord record = batch.get(i);
+      @Nullable Fields[] text = unread.get(i) ? texts.next() : null;
       boolean isInherited = isInherited(held);
       if (isInherited) {
         marks.set(held.ordinal(), 0);
       }
-      if (isInherited && batch.get(i).visibility() != Visibility.DELETED) {
-        revise(held, batch.get(i));
+      if (!isInherited || record.visibility() == Visibility.DELETED) {
+        others.add(record);
+      } else if (text != null) {
+        finish(
+            held.ordinal(),
+            record,
+            record.row(),
+            !fields.hasDocument(held.ordinal()),
+            group -> text[group]);
       } else {
-        others.add(batch.get(i));
+        revise(held, record);
       }
     }
     return others;
+  }
+
+  private static boolean isAsNew(Held held, ItemRecord record) {
+    return held.sequence() == record.row().sequence() && held.visibility() == record.visibility();
+  }
+
+  /** For each of some records, by group, the coded text that its item needs. */
+  private List<@Nullable Fields[]> codedTexts(List<ItemRecord> batch, Held[] found, BitSet some) {
+    int[] groups = fields.textGroups();
+    int slots = IntStream.of(groups).max().orElse(-1) + 1;
+    List<@Nullable Fields[]> texts = new ArrayList<>();
+    List<Fields> plain = new ArrayList<>();
+    for (int i = some.nextSetBit(0); i >= 0; i = some.nextSetBit(i + 1)) {
+      @Nullable Fields[] text = new Fields[slots];
+      for (int group : fields.hasDocument(found[i].ordinal()) ? new int[0] : groups) {
+        Cell cell = batch.get(i).row().cell(group);
+        verify(!cell.isLeftOut(), "a build's record leaves out a value of group %s", group);
+        text[group] = cell.fields();
+        if (cell.fields() != null) {
+          plain.add(cell.fields());
+        }
+      }
+      texts.add(text);
+    }
+    Iterator<Fields> coded = List.of(records.words().code(plain, /* areNew= */ false)).iterator();
+    for (@Nullable Fields[] text : texts) {
+      for (int group : groups) {
+        text[group] = text[group] == null ? null : coded.next();
+      }
+    }
+    return texts;
   }
 
   private boolean isInherited(Held held) {
@@ -116,6 +171,18 @@ final class InheritedItems {
         needsText |= fields.hasText(cell.group());
       }
     }
+    finish(ordinal, record, was, needsText, group -> records.latest(ordinal).codedValue(group));
+  }
+
+  /** Fills what the new configuration indexes differently, unless it has changed since. */
+  private void finish(
+      int ordinal,
+      ItemRecord record,
+      Row was,
+      boolean needsText,
+      IntFunction<@Nullable Fields> codedText)
+      throws IOException {
+    Row row = record.row();
     for (FieldRef field : emptyFields) {
       Fields value = row.cell(field.group()).fields();
       if (Objects.equals(value, was.cell(field.group()).fields())) {
@@ -123,7 +190,7 @@ final class InheritedItems {
       }
     }
     if (needsText) {
-      fields.indexText(ordinal, FieldIndexes.TextChange.ALL, records.latest(ordinal)::codedValue);
+      fields.indexText(ordinal, FieldIndexes.TextChange.ALL, codedText);
     }
     fields.pending.noteInputs(ordinal, row, records);
     fields.setAudienceOf(ordinal, record);

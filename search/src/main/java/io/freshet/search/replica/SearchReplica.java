@@ -16,6 +16,7 @@ import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -453,6 +454,7 @@ final class SearchReplica {
       open.apply(
           configuration,
           records,
+          BitSet.valueOf(generation.getAsServed().toByteArray()),
           new Progress(
               Math.max(held.oldest(), generation.getThrough()),
               Math.max(held.newest(), generation.getAsOf()),

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
@@ -78,17 +79,36 @@ class InheritedIndexTest {
     ShardIndex second = node.open(folder);
     assertThat(second.progress().oldest()).isZero();
     for (int pages : List.of(3, 7)) {
-      scan(second, pages, () -> {});
+      scan(second, pages, () -> {}, InheritedIndexTest::asOfOld);
       folder = SteppedNode.crashImage(folder, root.resolve("after-" + pages));
       second.close();
       second = node.open(folder);
     }
-    scan(second, Integer.MAX_VALUE, () -> {});
+    scan(second, Integer.MAX_VALUE, () -> {}, InheritedIndexTest::asOfOld);
 
     ViewCheck built = advance(second, shard.change(1));
     built.run(shard);
     assertThat(built.view().get(ItemId.of("dropped"))).isNull();
     second.close();
+  }
+
+  @Test
+  void fieldsAreFilledFromRecordsThatStayTheSame() throws IOException {
+    Configuration old =
+        Configuration.parse(
+            OTHER_FIELDS
+                .replace("TEXT_IS_KEPT", "false")
+                .replace("views: keyword", "views: long")
+                .replace("state: long", "state: keyword"));
+    ModelShard.State state = shard.change(3000);
+    try (ShardIndex first = node.open(root.resolve("first"), old)) {
+      first.apply(old, state.changedAfter(0), new Progress(state.sequence(), state.sequence()));
+      inherit(first, old, root.resolve("second"));
+    }
+    try (ShardIndex second = node.open(root.resolve("second"))) {
+      scan(second, Integer.MAX_VALUE, () -> {}, UnaryOperator.identity());
+      advance(second, shard.change(1)).run(shard);
+    }
   }
 
   @Test
@@ -104,7 +124,7 @@ class InheritedIndexTest {
       IntStream.range(0, 100).forEach(_ -> change.run());
 
       try (ShardIndex second = node.open(root.resolve("second"))) {
-        scan(second, Integer.MAX_VALUE, change);
+        scan(second, Integer.MAX_VALUE, change, UnaryOperator.identity());
         ModelShard.State end = shard.change(1);
         advance(second, end).run(shard);
         advance(first, end).run(shard);
@@ -144,7 +164,8 @@ class InheritedIndexTest {
   }
 
   /** Gives it the first pages of a scan, each from a later state of the shard. */
-  private void scan(ShardIndex index, int pages, Runnable between) {
+  private void scan(
+      ShardIndex index, int pages, Runnable between, UnaryOperator<ItemRecord> asServed) {
     long through = shard.change(0).sequence();
     ItemId last = null;
     for (int page = 0; page < pages; page++) {
@@ -156,9 +177,14 @@ class InheritedIndexTest {
               .filter(record -> after == null || record.id().compareTo(after) > 0)
               .limit(PAGE)
               .toList();
+      BitSet same = new BitSet();
+      for (int i = 0; i < records.size(); i++) {
+        same.set(i, asServed.apply(records.get(i)).equals(records.get(i)));
+      }
       index.apply(
           ModelShard.CONFIGURATION,
           records,
+          same,
           new Progress(records.isEmpty() ? through : 0, state.sequence()));
       if (records.isEmpty()) {
         return;
