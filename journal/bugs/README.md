@@ -7,11 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 2 | [404-before-upgrade-drops-late-link](404-before-upgrade-drops-late-link.md) | If release 0.6.0 kept an item's link beside a lookup's 404, a late link below that 404 still loses after the upgrade, so its parent's ban or expiry misses the item. | Its file names it |
-| 2 | [login-to-copy-of-mariadb-replaces-rows](login-to-copy-of-mariadb-replaces-rows.md) | If `database` names another MariaDB server that has the same tables and has logged more transactions, the comparison replaces the real rows with that server's, and the source counts as healthy. | [Case](../../testbed/open-bugs/connectors/login-to-copy-of-mariadb-replaces-rows/show.py) |
-| 2 | [node-on-full-disk-cannot-start](node-on-full-disk-cannot-start.md) | If all three nodes reboot while one disk has no free byte, that node can fail to start, and the two sound nodes then serve nothing until it does or an operator vouches. | Its file names it |
-| 2 | [partial-event-passes-late-expiry-of-deleted-item](partial-event-passes-late-expiry-of-deleted-item.md) | An id's next item may miss a late time, link or takedown of the item before it, if a newer Kafka event had left that field out. | [Case](../../testbed/open-bugs/connectors/partial-event-passes-late-expiry-of-deleted-item/show.py) |
-| 2 | [unreadable-link-change-leaves-item-served](unreadable-link-change-leaves-item-served.md) | If an event that moves an item to a banned parent is a dead letter, the item stays in searches until the letter is replayed. | [Case](../../testbed/open-bugs/connectors/unreadable-link-change-leaves-item-served/show.py) |
+
 
 ## Limits
 
@@ -232,6 +228,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [writer-windows-exhaust-heap](writer-windows-exhaust-heap.md) | Some hundred busy writers of `add`s ran every replica of a shard out of heap, again at each restart. |
 | 1 | [writers-given-up-patch-lifts-later-takedown](writers-given-up-patch-lifts-later-takedown.md) | A patch that a Java writer had given up landed after that writer's later takedown, and lifted it. |
 | 2 | [404-after-delete-drops-late-expiry](404-after-delete-drops-late-expiry.md) | If a delete and a later version's 404 both overtake a looked-up time of `serve`, or its announcement, the id's next item may be served. |
+| 2 | [404-before-upgrade-drops-late-link](404-before-upgrade-drops-late-link.md) | If release 0.6.0 kept an item's link beside a lookup's 404, a late link below that 404 still lost after the upgrade, so its parent's ban or expiry missed the item. |
 | 2 | [404-ends-deleted-items-unread-embargo](404-ends-deleted-items-unread-embargo.md) | A lookup's 404 and a delete together ended an unread embargo. |
 | 2 | [404-ends-late-expiry-of-deleted-item](404-ends-late-expiry-of-deleted-item.md) | A lookup's 404 ended an expiry that had come after its item's delete, so the id's next item was served. |
 | 2 | [aborted-transaction-taken-for-compaction](aborted-transaction-taken-for-compaction.md) | One crash of an exactly-once Connect turned a whole backlog of updates into dead letters that no replay mended. |
@@ -352,6 +349,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [discard-all-unmarks-lost-deletes](discard-all-unmarks-lost-deletes.md) | `discard --all` answered a sweep's unseen question. |
 | 2 | [discard-cancels-approved-sweep](discard-cancels-approved-sweep.md) | If a Kafka sweep's letter was discarded within 2 s of `sources resume`, in the order that the letter asks for, the sweep was never made: deleted items stayed served, and the cluster was healthy. |
 | 2 | [discard-cancels-approved-truncation](discard-cancels-approved-truncation.md) | If an operator resumed a Kafka source and discarded its truncation's letter within 2 s, the truncated rows stayed served, and the cluster was healthy. |
+| 2 | [disconnected-debezium-leaves-replies-unmarked](disconnected-debezium-leaves-replies-unmarked.md) | While Debezium could not reach its database, takedowns were served in unmarked replies until the comparison was overdue, for up to five minutes. |
 | 2 | [disk-lost-twice-wedges-group](disk-lost-twice-wedges-group.md) | If one node lost its disk again just as its new replica got its vote, the group never had a leader again, though two sound nodes held everything. |
 | 2 | [distinct-terms-exhaust-small-heap](distinct-terms-exhaust-small-heap.md) | Tens of millions of distinct words or keywords exhausted a heap of 256 MB or less before the node throttled. |
 | 2 | [draft-creation-overtakes-old-writes](draft-creation-overtakes-old-writes.md) | Under throttling, the creation of a hidden item passed the old item's lines, whose resend then landed on the new item. |
@@ -420,6 +418,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [import-reads-parts-that-spark-disowns](import-reads-parts-that-spark-disowns.md) | An import of a folder from a Spark stream or a Databricks job also read the parts that were replaced or never committed, so an outdated row could lift a takedown. |
 | 2 | [import-resumes-into-a-new-group](import-resumes-into-a-new-group.md) | An import that was run again after its group was made anew skipped the earlier run's rows, and said that all were applied. |
 | 2 | [incremental-backup-after-folder-put-back](incremental-backup-after-folder-put-back.md) | After a data folder was put back from an older copy, `backup` built on points that held the lost writes, and left out the new ones. |
+| 2 | [inherited-link-stands-in-for-unread-one](inherited-link-stands-in-for-unread-one.md) | A new item was served while its own first link was announced and unread, if it had inherited a link from the item before it. |
 | 2 | [inherited-release-passes-edit](inherited-release-passes-edit.md) | If a PostgreSQL table was replaced or rewritten, and a takedown was lifted before the connector had begun the new snapshot, the item's old text was served until the snapshot reached it. |
 | 2 | [inheriting-table-missed-while-running](inheriting-table-missed-while-running.md) | A table that got an inheritance child while the source ran missed the child's rows, and the source stayed `running`. |
 | 2 | [invalid-atomic-write-lands-later](invalid-atomic-write-lands-later.md) | A late copy of an atomic write that was answered `invalid` was applied, and lifted a takedown. |
@@ -475,6 +474,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [list-in-a-string-becomes-one-keyword](list-in-a-string-becomes-one-keyword.md) | In Parquet or JSON Lines, a plain string such as `["blocked"]` was imported as one keyword, so it hid nothing, and lifted a takedown. |
 | 2 | [local-node-start-waits-for-ever](local-node-start-waits-for-ever.md) | Starting a local node waited for ever if its JVM ran below a wrapper that does not `exec`, or under another name than `java`. |
 | 2 | [lock-stops-other-tables](lock-stops-other-tables.md) | A lock on one table stopped the changes of all the source's tables, for as long as it was held. |
+| 2 | [login-to-copy-of-mariadb-replaces-rows](login-to-copy-of-mariadb-replaces-rows.md) | If `database` named another MariaDB server that had the same tables and had logged more transactions, the comparison replaced the real rows with that server's, and the source counted as healthy. |
 | 2 | [login-to-copy-of-postgres-replaces-rows](login-to-copy-of-postgres-replaces-rows.md) | If `database` named a copy of the PostgreSQL database on another server, the comparison replaced the real rows with the copy's, and the source counted as healthy. No release had this. |
 | 2 | [lone-atomic-line-is-not-remembered](lone-atomic-line-is-not-remembered.md) | The refusal of an item's only line in an atomic write was not remembered, so a late copy could apply. |
 | 2 | [lone-deposed-broker-proves-freshness](lone-deposed-broker-proves-freshness.md) | A deposed broker that believed itself the only live one proved its source current, so a takedown was served unmarked. |
@@ -526,6 +526,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [next-lifes-404-drops-late-takedown](next-lifes-404-drops-late-takedown.md) | If a lookup's 404 for the next item came before the deleted item's takedown, the next item was served. |
 | 2 | [next-lifes-input-lifts-verdict](next-lifes-input-lifts-verdict.md) | The next item's captions were classified, and their verdict served the old item. |
 | 2 | [no-spare-slot-drops-unread-changes](no-spare-slot-drops-unread-changes.md) | With no room to copy its slot, a new epoch dropped unread changes and opened no gap. |
+| 2 | [node-on-full-disk-cannot-start](node-on-full-disk-cannot-start.md) | If all three nodes reboot while one disk has no free byte, that node can fail to start, and the two sound nodes then serve nothing until it does or an operator vouches. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
 | 2 | [old-backup-command-spoils-way-back](old-backup-command-spoils-way-back.md) | One more run of an earlier release's `freshet backup`, after the cluster was upgraded, left a folder that that release could no longer restore. |
 | 2 | [old-backup-revives-lifted-takedown](old-backup-revives-lifted-takedown.md) | Restoring an incremental backup of 0.2.0 put a long-lifted takedown on a tombstone, where it hid the id's next item. |
@@ -561,6 +562,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [parquet-json-number-follows-decimal-flag](parquet-json-number-follows-decimal-flag.md) | The number `1.234` in a Parquet column of the JSON type was stored as 1234 under `--decimal comma`. |
 | 2 | [parquet-null-in-nested-map-gets-other-value](parquet-null-in-nested-map-gets-other-value.md) | In a Parquet map of nested lists, a null value was imported as a number from another row. |
 | 2 | [partial-empties-slow-search](partial-empties-slow-search.md) | With `"partial": true`, a search that needed over a quarter of its timeout returned no hits from a healthy cluster. |
+| 2 | [partial-event-passes-late-expiry-of-deleted-item](partial-event-passes-late-expiry-of-deleted-item.md) | An id's next item missed a late time, link or takedown of the item before it, if a newer Kafka event had left that field out. |
 | 2 | [partition-came-and-went](partition-came-and-went.md) | Rows of a partition that was added and dropped between two looks were served, though the table had none of them. |
 | 2 | [passing-name-deletes-live-items](passing-name-deletes-live-items.md) | If a table was renamed and renamed back, the statements under its passing name were dropped, so a reload in between deleted every item. |
 | 2 | [paused-hides-dead-source](paused-hides-dead-source.md) | A paused source that had since stopped still said "live changes go on", and never showed the reason. |
@@ -568,6 +570,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [phrase-misses-joined-word](phrase-misses-joined-word.md) | The phrase `"wifi setup"` missed `Wi-Fi setup`. |
 | 2 | [phrase-misses-stemmed-joined-word](phrase-misses-stemmed-joined-word.md) | In a field with a language the phrase `"email arrive"` missed `e-mails arrive`, and any phrase missed a word written in more than eight joined parts. |
 | 2 | [placeholder-letter-never-replays](placeholder-letter-never-replays.md) | A Debezium update with a placeholder could never be replayed, and its item stayed pending through all later updates. |
+| 2 | [postgres-edit-lifts-http-takedown](postgres-edit-lifts-http-takedown.md) | A takedown that was sent over HTTP to a group of a PostgreSQL table was answered `applied`, and the row's next edit lifted it. |
 | 2 | [prefix-completes-bare-word](prefix-completes-bare-word.md) | With `prefix`, a query that ended in `C++` matched every word that starts with `c`, and `it's` every word that starts with `it`. |
 | 2 | [prefix-lost-after-punctuation](prefix-lost-after-punctuation.md) | Search as one types lost the item at each apostrophe or decimal point, and within Thai words. |
 | 2 | [protobuf-list-of-entries-loses-values](protobuf-list-of-entries-loses-values.md) | A Protobuf list of messages whose name ends in `Entry` lost all but the last value of each key. |
@@ -761,6 +764,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [unmapped-broken-table-ends-its-gap](unmapped-broken-table-ends-its-gap.md) | Taking a broken table out of its source ended its gap. |
 | 2 | [unreadable-delete-and-insert-ends-item](unreadable-delete-and-insert-ends-item.md) | While the schema registry lacks a table's new schema, a delete and an insert of one transaction erase the item's other groups. |
 | 2 | [unreadable-delete-of-owner-stays-counted](unreadable-delete-of-owner-stays-counted.md) | An item stayed in searches without words, though the owner's event that could not be read was its delete. |
+| 2 | [unreadable-link-change-leaves-item-served](unreadable-link-change-leaves-item-served.md) | If an event that moved an item to a banned parent was a dead letter, the item stayed in searches until the letter was replayed. |
 | 2 | [unreadable-truncation-is-never-carried-out](unreadable-truncation-is-never-carried-out.md) | A truncation that became a dead letter because the schema registry lacked its schema is never carried out, so its rows stay served. |
 | 2 | [unreadable-version-delays-delete](unreadable-version-delays-delete.md) | Debezium's delete of an item became a dead letter if the made-up version in its old row could not be read. The id's next item then had the old one's other groups. |
 | 2 | [unsigned-id-served-as-negative](unsigned-id-served-as-negative.md) | Through Debezium, a `BIGINT UNSIGNED` id from 2^63 on was served as a negative number. |
