@@ -1,5 +1,6 @@
 package io.freshet.server;
 
+import io.freshet.server.warm.AheadOfTimeCache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
@@ -159,8 +160,14 @@ public final class Server implements AutoCloseable {
         .favoured()
         .listen(settings.httpBind(), credentials);
     own(new CollectionWork(backend));
+    boolean hasCache = AheadOfTimeCache.isInUse();
+    if (!hasCache) {
+      LOG.info(
+          "This node has no ahead-of-time cache that fits its JDK and options, so it needs longer to"
+              + " warm up. See 'A cold start' in docs/deploy.md");
+    }
     warmUp.start(
-        new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials),
+        new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials, hasCache),
         node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }

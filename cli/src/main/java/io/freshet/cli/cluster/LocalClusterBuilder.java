@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.server.warm.AheadOfTimeCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.freshet.cli.Main;
@@ -137,6 +138,9 @@ public final class LocalClusterBuilder {
   List<String> jvmArguments(int node) {
     List<String> arguments = new ArrayList<>();
     jvmOptions.forEach(option -> arguments.add(option.replace("{node}", "" + node)));
+    if (arguments.stream().noneMatch(option -> option.matches(".*(AOT|Xshare|SharedArchive).*"))) {
+      arguments.addAll(AheadOfTimeCache.optionsFor(classPath));
+    }
     arguments.addAll(List.of("-cp", classPath));
     arguments.addAll(entry);
     return arguments;

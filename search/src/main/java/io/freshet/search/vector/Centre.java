@@ -3,7 +3,6 @@ package io.freshet.search.vector;
 import java.io.IOException;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.VectorUtil;
 
 /**
  * The mean of some directions.
@@ -12,7 +11,11 @@ import org.apache.lucene.util.VectorUtil;
  */
 record Centre(Code direction, float length) {
   static Centre of(float[] sum, int count) {
-    return new Centre(Code.along(sum), (float) Math.sqrt(VectorUtil.dotProduct(sum, sum)) / count);
+    float squares = 0;
+    for (float component : sum) {
+      squares += component * component;
+    }
+    return new Centre(Code.along(sum), (float) Math.sqrt(squares) / count);
   }
 
   float[] point() {

@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-import org.apache.lucene.util.VectorUtil;
 
 /**
  * Centres as arrays, which are read with few cache misses, and many centres at once. Each has a
@@ -55,6 +54,6 @@ record CentreTable(
    */
   float cosine(Code code, int centre, byte[] scratch) {
     System.arraycopy(components, centre * scratch.length, scratch, 0, scratch.length);
-    return VectorUtil.dotProduct(code.components(), scratch) * code.scale() * scales[centre];
+    return Code.dotProduct(code.components(), scratch) * code.scale() * scales[centre];
   }
 }

@@ -2,7 +2,6 @@ package io.freshet.search.vector;
 
 import io.freshet.model.config.FieldSpec;
 import java.util.Random;
-import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +66,19 @@ record Code(byte[] components, float scale) {
   }
 
   float cosine(Code other) {
-    return VectorUtil.dotProduct(components, other.components) * scale * other.scale;
+    return dotProduct(components, other.components) * scale * other.scale;
+  }
+
+  /**
+   * The JDK's incubating vector module would halve its time, but would switch off most of the
+   * ahead-of-time cache. See journal/quick-starts.md.
+   */
+  static int dotProduct(byte[] one, byte[] other) {
+    int sum = 0;
+    for (int i = 0; i < one.length; i++) {
+      sum += one[i] * other[i];
+    }
+    return sum;
   }
 
   /** The rotated vector of this direction and that length. */

@@ -1,5 +1,7 @@
 package io.freshet.server.warm;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.collect.Comparators;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
@@ -56,6 +58,12 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private static final Duration CPU_IN_A_SMALL_CLUSTER = Duration.ofSeconds(30);
 
+  /** With the cache the compiler knows what is hot, and has done the most urgent part by then. */
+  private static final Duration LONGEST_WITH_THE_CACHE = Duration.ofSeconds(9);
+
+  /** Code that is not compiled yet answers so many in time, beside a rehearsal. */
+  private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
+
   private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofMinutes(2);
 
   /**
@@ -63,13 +71,16 @@ public final class Warming implements WarmUp, AutoCloseable {
    *
    * @param longest counted from the start of the process; zero for no rehearsal
    * @param folder for the files of the rehearsal, which it removes
+   * @param hasCache whether the JVM has started from an {@link AheadOfTimeCache}
    */
-  public record Plan(Duration longest, Path folder, @Nullable NodeCredentials credentials) {
+  public record Plan(
+      Duration longest, Path folder, @Nullable NodeCredentials credentials, boolean hasCache) {
     public static final int USUAL_SECONDS = 35;
 
     /** A node that was slow to start still gets a sixth, to search its own shards. */
     Duration leftAfter(Duration uptime) {
-      return Comparators.max(longest.minus(uptime), longest.dividedBy(6));
+      Duration left = Comparators.max(longest.minus(uptime), longest.dividedBy(6));
+      return hasCache ? Comparators.min(left, LONGEST_WITH_THE_CACHE) : left;
     }
   }
 
@@ -77,6 +88,8 @@ public final class Warming implements WarmUp, AutoCloseable {
   private final Supplier<Loading> loading;
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
+  private final RateLimiter whileWarming = RateLimiter.create(REQUESTS_A_SECOND_WHILE_WARMING);
+  private volatile boolean hasOpenedIndexes;
   private volatile boolean open;
   private volatile BooleanSupplier isSearched = () -> false;
   private volatile boolean closed;
@@ -120,8 +133,8 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /**
-   * Turns a client away while this node is not ready, unless it is warming and no other gateway is
-   * ready either. Once it has let one in, it stays open.
+   * Turns away the clients that a node cannot bear before it is ready. If no other gateway is ready
+   * either, a warming node lets all in, and then stays open.
    */
   @Override
   public void admit() {
@@ -129,6 +142,9 @@ public final class Warming implements WarmUp, AutoCloseable {
       return;
     }
     if (!open && (warmth == Warmth.COLD || anotherGatewayIsReady())) {
+      if (hasOpenedIndexes && whileWarming.tryAcquire()) {
+        return;
+      }
       throw new UnavailableException(STARTING);
     }
     open = true;
@@ -168,16 +184,21 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** Says whether the whole cluster answered. */
   private boolean warmUp(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
-    VectorDrill.run();
     Connecting connecting = new Connecting(backend);
     connecting.awaitStaging();
-    // One thread opens an index, so the compiler can have the other core meanwhile.
     AtomicBoolean timeIsUp = new AtomicBoolean();
-    Thread rehearsing = startRehearsal(() -> rehearseAtTheStart(plan, timeIsUp::get));
+    Supplier<Thread> once =
+        Suppliers.memoize(() -> startRehearsal(() -> rehearseAtTheStart(plan, timeIsUp::get)));
     try {
+      if (!plan.hasCache()) {
+        // It needs half a minute, so it cannot wait for the indexes, though it delays them.
+        var _ = once.get();
+      }
       boolean whole = connecting.awaitAll();
       enter.accept(Warmth.WARMING);
       awaitCopies(copies -> copies.opening() == 0);
+      hasOpenedIndexes = true;
+      Thread rehearsing = once.get();
       var _ =
           rehearsing.join(
               plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime())));

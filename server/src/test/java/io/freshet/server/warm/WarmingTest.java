@@ -1,5 +1,8 @@
 package io.freshet.server.warm;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -160,11 +163,12 @@ class WarmingTest {
     Path files = folder.resolve("large");
     try (Warming warming = new Warming(backend, () -> CAUGHT_UP)) {
       assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
-      warming.start(new Warming.Plan(Duration.ofSeconds(3), files, null), published::add);
+      warming.start(new Warming.Plan(Duration.ofSeconds(3), files, null, false), published::add);
 
       assertThat(next()).isEqualTo(Warmth.WARMING);
-      // The other gateways are ready.
-      assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
+      // The other gateways are ready, so it takes only a few requests.
+      assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(_ -> warming.admit()))
+          .isInstanceOf(UnavailableException.class);
       assertThat(warming.problems()).isNotEmpty();
       assertThat(next()).isEqualTo(Warmth.READY);
       warming.admit();
@@ -190,7 +194,7 @@ class WarmingTest {
           return decides && hasRehearsed.get() ? states.remove() : opening;
         };
     try (Warming warming = new Warming(backend, copies)) {
-      warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null), published::add);
+      warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null, false), published::add);
       assertThat(next()).isEqualTo(Warmth.WARMING);
 
       assertThat(next()).isEqualTo(Warmth.READY);
@@ -200,10 +204,39 @@ class WarmingTest {
   }
 
   @Test
+  void withTheCacheItOpensItsIndexesFirstAndThenTakesAFewRequests() throws Exception {
+    Path files = folder.resolve("cached");
+    Semaphore looks = new Semaphore(0);
+    AtomicReference<Loading> state = new AtomicReference<>(new Loading(true, 1, Set.of(0)));
+    Supplier<Loading> copies =
+        () -> {
+          looks.release();
+          return state.get();
+        };
+    try (Warming warming = new Warming(backend, copies)) {
+      warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null, true), published::add);
+      assertThat(next()).isEqualTo(Warmth.WARMING);
+      looks.acquire(2);
+      assertThat(files).doesNotExist();
+      assertThatThrownBy(warming::admit).isInstanceOf(UnavailableException.class);
+
+      state.set(new Loading(true, 0, Set.of(0)));
+      while (catchThrowable(warming::admit) != null) {
+        Thread.sleep(10);
+      }
+      assertThat(warming.problems()).isNotEmpty();
+
+      state.set(CAUGHT_UP);
+      assertThat(next()).isEqualTo(Warmth.READY);
+    }
+    awaitRemoval(files);
+  }
+
+  @Test
   void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
     try (Warming warming = new Warming(backend, () -> CAUGHT_UP)) {
-      warming.start(new Warming.Plan(Duration.ZERO, files, null), published::add);
+      warming.start(new Warming.Plan(Duration.ZERO, files, null, false), published::add);
       assertThat(next()).isEqualTo(Warmth.READY);
       assertThat(files).doesNotExist();
     }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.bench;
 
+import io.freshet.server.warm.AheadOfTimeCache;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
@@ -81,7 +82,7 @@ final class LocalOptions {
         throw new InvalidInputException(
             release + " is no release of Freshet: it has no lib folder");
       }
-      builder.classPath(lib + "/*");
+      builder.classPath(AheadOfTimeCache.classPathOf(lib));
     }
     return builder;
   }

@@ -45,7 +45,6 @@ final class SmallDiskNode implements AutoCloseable {
     ProcessBuilder command =
         ServerProcess.java(
             "-Xmx512m",
-            "--add-modules=jdk.incubator.vector",
             Main.class.getName(),
             "node",
             "--shards=1",

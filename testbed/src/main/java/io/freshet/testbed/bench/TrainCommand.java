@@ -1,0 +1,137 @@
+package io.freshet.testbed.bench;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.Subcommand;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.LocalClusterBuilder;
+import io.freshet.server.warm.AheadOfTimeCache;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Makes the {@link AheadOfTimeCache}, by recording a node that restarts and then takes traffic. */
+@Command(
+    name = "train",
+    header = "Example: freshet train",
+    description =
+        "Makes the ahead-of-time cache for this JDK, with which nodes start and warm up sooner. It"
+            + " takes about two minutes.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class TrainCommand implements Subcommand {
+  private static final int NODES = 3;
+  private static final String WORKLOAD = "--seed=1 --items=120000 --no-lookups --rehearsal=0 ";
+
+  /** Light enough to leave the optimising compiler time, since the cache notes what it compiled. */
+  private static final String TRAFFIC =
+      "--resume=0 --rate=1500 --bulk-rate=1000 --queries=900 --warm-up=0 --seconds=45 --verify=100";
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--lib",
+      paramLabel = "DIR",
+      description = "The lib folder of an unpacked package of this version (default: its own).")
+  private @Nullable Path lib;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String ownJar = System.getProperty("java.class.path").split(File.pathSeparator, 2)[0];
+    Path jars = (lib != null ? lib : Path.of(ownJar).resolveSibling(".")).toRealPath();
+    String classPath = AheadOfTimeCache.classPathOf(jars);
+    try (Scratch scratch =
+        new Scratch(Path.of(System.getProperty("java.io.tmpdir")), "freshet-train-", false)) {
+      Path recording = record(scratch.path(), classPath);
+      Path cache = jars.resolve(AheadOfTimeCache.NAME);
+      create(cache, recording, jars.resolve("node.options"), classPath);
+      spec.commandLine().getOut().println(cache);
+    }
+    return 0;
+  }
+
+  private Path record(Path dir, String classPath) throws IOException {
+    Path recording = dir.resolve("recording");
+    for (int node = 0; node < NODES; node++) {
+      // The nodes that are not recorded leave the cores to the one that is.
+      Files.writeString(dir.resolve("AOT-" + node), "-XX:TieredStopAtLevel=1");
+    }
+    progress("loading items");
+    try (LocalCluster cluster = builder(dir, classPath).start()) {
+      bench(cluster, "--configure --load-only");
+      Files.writeString(
+          dir.resolve("AOT-0"),
+          "-XX:AOTMode=record \"-XX:AOTConfiguration=%s\"".formatted(recording));
+      progress("recording a restart, and traffic");
+      cluster.restart(0);
+      cluster.awaitServing();
+      bench(cluster, TRAFFIC);
+      // The JVM writes its recording as it exits.
+      if (!cluster.stopOne(0) || !Files.exists(recording)) {
+        throw new CommandException("the node did not write its recording in time");
+      }
+    }
+    return recording;
+  }
+
+  private static LocalClusterBuilder builder(Path dir, String classPath) {
+    return LocalCluster.builder(dir.resolve("cluster"))
+        .nodes(NODES)
+        .classPath(classPath)
+        .jvmOptions("@" + dir.resolve("AOT-{node}"))
+        .nodeFlags("--shards=2", "--search-copies=2", "--rehearse=5");
+  }
+
+  /** Its checks of time may fail on a slow machine, which does the recording no harm. */
+  private static void bench(LocalCluster cluster, String flags) {
+    String urls = "--url=" + String.join(",", cluster.urls()) + " ";
+    int _ =
+        new CommandLine(new BenchCommand())
+            .setOut(new PrintWriter(Writer.nullWriter()))
+            .execute((urls + WORKLOAD + flags).split(" ", -1));
+  }
+
+  private void create(Path cache, Path recording, Path options, String classPath)
+      throws IOException, InterruptedException {
+    progress("making the cache");
+    Path made = cache.resolveSibling(cache.getFileName() + ".new");
+    Path log = recording.resolveSibling("create.log");
+    Process java =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@" + options,
+                // As the recorded node's, it is small enough for compressed pointers.
+                "-Xmx2g",
+                "-XX:AOTMode=create",
+                "-XX:AOTConfiguration=" + recording,
+                "-XX:AOTCache=" + made,
+                // Machine code would suit only processors like this one.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTAdapterCaching",
+                "-XX:-AOTStubCaching",
+                "-cp",
+                classPath)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    if (java.waitFor() != 0) {
+      throw new CommandException("the JVM made no cache: " + Files.readString(log));
+    }
+    Files.setPosixFilePermissions(made, PosixFilePermissions.fromString("rw-r--r--"));
+    Files.move(made, cache, ATOMIC_MOVE);
+  }
+
+  private void progress(String step) {
+    spec.commandLine().getErr().println("train: " + step);
+  }
+}
