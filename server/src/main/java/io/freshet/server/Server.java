@@ -1,6 +1,5 @@
 package io.freshet.server;
 
-import io.freshet.server.warm.AheadOfTimeCache;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
@@ -33,6 +32,7 @@ import io.freshet.server.routes.Backends;
 import io.freshet.server.routes.status.RollCall;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
+import io.freshet.server.warm.AheadOfTimeCache;
 import io.freshet.server.warm.Warming;
 import io.freshet.sources.Sources;
 import io.micrometer.core.instrument.Gauge;
@@ -167,7 +167,8 @@ public final class Server implements AutoCloseable {
               + " warm up. See 'A cold start' in docs/deploy.md");
     }
     warmUp.start(
-        new Warming.Plan(settings.rehearsal(), settings.data().resolve("rehearsal"), credentials, hasCache),
+        new Warming.Plan(
+            settings.rehearsal(), settings.data().resolve("rehearsal"), credentials, hasCache),
         node.control()::publish);
     LOG.info("Node {} serves {}", settings.self(), settings.node().url());
   }

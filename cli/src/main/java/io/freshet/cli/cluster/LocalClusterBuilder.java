@@ -1,11 +1,11 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.server.warm.AheadOfTimeCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.freshet.cli.Main;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
+import io.freshet.server.warm.AheadOfTimeCache;
 import io.freshet.sources.Sources;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package io.freshet.search.vector;
 
-
 /**
  * Centres as arrays, which are read with few cache misses, and many centres at once. Each has a
  * {@link Sketch} around the origin, so that a search compares few of them by their codes.

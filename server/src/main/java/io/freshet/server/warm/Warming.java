@@ -1,8 +1,8 @@
 package io.freshet.server.warm;
 
 import com.google.common.base.Suppliers;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Role;

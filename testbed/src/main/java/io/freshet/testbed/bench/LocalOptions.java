@@ -1,9 +1,9 @@
 package io.freshet.testbed.bench;
 
-import io.freshet.server.warm.AheadOfTimeCache;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.model.InvalidInputException;
+import io.freshet.server.warm.AheadOfTimeCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
