@@ -9,7 +9,10 @@ import java.util.Set;
 public enum Doubt {
   /** Changes were lost unread. A cause that begins with no other kind's word is of this kind. */
   LOSS("", true),
-  /** The configuration has changed, and the events that would fill its new fields are gone. */
+  /**
+   * Only values are missing. The events that would fill a new field are gone, or a table lacks a
+   * column that hides nothing.
+   */
   UNFILLED("unfilled", false),
   /** A reload lacks other writers' values, and an operator has been asked about them. */
   UNDECIDED("undecided", false),

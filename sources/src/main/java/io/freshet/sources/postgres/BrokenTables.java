@@ -1,8 +1,16 @@
 package io.freshet.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.CaseFolding;
 import io.freshet.model.Doubt;
+import io.freshet.model.Gap;
+import io.freshet.model.config.Configuration;
+import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +22,54 @@ record BrokenTables(Context context, String source) {
   private static final String CAUSE = "broken-table";
 
   /**
-   * A table that the last epoch did not read has its gap already, or is new and has lost nothing.
+   * A table that the last epoch did not read has its gap already, or is new and has lost nothing. A
+   * gap that lacks only values becomes a loss as soon as more may be missing.
    */
   void openGaps(Catalog catalog, @Nullable Epoch last) throws InterruptedException {
     for (Table table : catalog.tables()) {
+      if (!table.isBroken() || last == null) {
+        continue;
+      }
       int group = table.group().id();
-      if (table.isBroken() && last != null && (last.reads(group) || last.storage().isEmpty())) {
-        String reason =
-            table.name()
-                + " is broken, and is read again once it is mended: "
-                + catalog.complaint();
+      List<Gap> ofValues =
+          context.gaps().of(source, Doubt.UNFILLED).stream()
+              .filter(gap -> gap.group() == group)
+              .toList();
+      Catalog.Followed followed = catalog.followed(table);
+      boolean lacksOnlyValues = followed != null && missesNoTakedown(table.group(), followed);
+      String detail = followed == null ? CAUSE : CAUSE + " " + followed.spell();
+      String reason =
+          table.name() + " is broken, and is read again once it is mended: " + catalog.complaint();
+      if (last.reads(group) && lacksOnlyValues && isAsIn(last, table, requireNonNull(followed))) {
+        context.gaps().open(Doubt.UNFILLED, source, group, detail, reason);
+      } else if (last.reads(group)
+          || last.storage().isEmpty()
+          || (!ofValues.isEmpty()
+              && !(lacksOnlyValues && ofValues.getLast().cause().endsWith(detail)))) {
         context.gaps().open(Doubt.LOSS, source, group, CAUSE, reason);
       }
     }
+  }
+
+  /**
+   * Each delete counts, and each changed row is pending. That hides its item if the group itself
+   * can, but not if it only links to a group that can, or feeds one.
+   */
+  private boolean missesNoTakedown(GroupSpec group, Catalog.Followed followed) {
+    Configuration configuration = context.configuration();
+    return context.isSince07()
+        && Collections.disjoint(followed.missing(), configuration.hidingFields(group))
+        && (!configuration.valueCanHide(group)
+            || (configuration.isJudged(group) && !group.serveStale()));
+  }
+
+  /** Whether the table was neither replaced nor truncated nor rewritten as it broke. */
+  private static boolean isAsIn(Epoch last, Table table, Catalog.Followed followed) {
+    return last.storage().stream()
+        .anyMatch(then ->
+            then.group() == table.group().id()
+                && Objects.equals(then.table(), table.oid())
+                && then.file() == followed.file());
   }
 
   /** The {@link Spelling} of an id or a link that ignores case depends on the other tables' ids. */

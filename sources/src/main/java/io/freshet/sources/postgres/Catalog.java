@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +86,16 @@ final class Catalog {
   private final Connection connection;
   private final Publication publication;
 
+  /**
+   * A broken table whose every changed row the log still names.
+   *
+   * @param file its {@code relfilenode}
+   * @param spell stays the same for as long as no row can go or change unseen by the log
+   * @param missing the fields whose columns it lacks
+   */
+  record Followed(long file, String spell, Set<Integer> missing) {}
+
+  private final Map<Integer, Followed> followed = new HashMap<>();
   private final List<Source.Problem> problems = new ArrayList<>();
   private final List<Source.Problem> misfits = new ArrayList<>();
   private final List<Table> tables = new ArrayList<>();
@@ -121,6 +132,7 @@ final class Catalog {
       if (table.isBroken()) {
         identities.subList(from, identities.size()).clear();
         identities.add(List.of("broken", mapping.group().id(), table.oid()));
+        Optional.ofNullable(followed(table)).map(Followed::spell).ifPresent(identities::add);
       } else {
         storage.add(Storage.read(connection, table).holding(children.get(mapping.group().id())));
       }
@@ -374,7 +386,26 @@ final class Catalog {
     if (!logNamesRows) {
       return Table.unfollowed(mapping, text);
     }
-    return problems.size() == earlierProblems ? mapped : mapped.withoutFields();
+    if (problems.size() == earlierProblems) {
+      return mapped;
+    }
+    long file = Storage.read(connection, mapped).file();
+    List<FieldSpec> fields = mapping.group().fields();
+    followed.put(
+        mapping.group().id(),
+        new Followed(
+            file,
+            hash(List.of(table.oid(), file, publishing, parts)),
+            IntStream.range(0, fields.size())
+                .filter(place -> !attributes.containsKey(mapping.columns().get(place)))
+                .mapToObj(place -> fields.get(place).id())
+                .collect(Collectors.toSet())));
+    return mapped.withoutFields();
+  }
+
+  /** Null if the table is not broken, or the log may leave out its changes. */
+  @Nullable Followed followed(Table table) {
+    return publication.lacks(table) ? null : followed.get(table.group().id());
   }
 
   private void checkFields(

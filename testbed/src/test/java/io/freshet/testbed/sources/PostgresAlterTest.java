@@ -240,7 +240,9 @@ class PostgresAlterTest extends PostgresFixture {
           stock   | false | create table heir () inherits (stock) | drop table heir
           offers  | false | alter table offers drop price | alter table offers add price int default 1
           offers  | false | alter table offers rename video_id to v | alter table offers rename v to video_id
-          catalog | true  | alter table videos drop body | alter table videos add body text
+          catalog | false | alter table videos drop body | alter table videos add body text
+          catalog | true  | alter table videos rename to away | alter table away rename to videos
+          catalog | true  | alter table videos drop body, alter name type varchar(9) using name | alter table videos add body text
           """)
   void brokenTableStopsNoOtherAndIsAGapUntilItAloneIsReadAgain(
       String group, boolean closes, String breaking, String mending) throws Exception {
@@ -265,6 +267,50 @@ class PostgresAlterTest extends PostgresFixture {
     expectTheTables();
     assertThat(rig.gaps()).isEmpty();
     assertThat(groupsReadAgain()).containsExactly(group);
+  }
+
+  @Test
+  void renamedColumnThatHidesNothingClosesNoSearchesUntilMoreMayBeMissing() throws Exception {
+    sql("create table verdicts (id text primary key, state text, note text)");
+    sql("insert into verdicts values ('v5', 'fine', 'seen')");
+    rig.node.apply(
+        mapping
+            .replace(
+                "sources:",
+                "  verdicts: {fields: {state: keyword, note: text}, hide_when: {state: [banned]}}\nsources:")
+            .replace(
+                "      - {table: stock,",
+                "      - {table: verdicts, group: verdicts}\n      - {table: stock,"));
+    rig.expect("v5", "verdicts", "{'state':'fine','note':'seen'}");
+    rig.expectState("db", "running", "");
+
+    sql("alter table videos rename name to n; alter table verdicts rename note to remark");
+    sql("update verdicts set state = 'banned'; delete from videos where id = 'v3'");
+    rig.expect("v5", "verdicts", "pending");
+    rig.expect("v3", "catalog", "deleted");
+    rig.stop();
+    rig.start();
+    awaitSlot();
+    assertThat(rig.gaps()).hasSize(2);
+    assertThat(closedBy()).isEmpty();
+
+    sql("truncate verdicts");
+    Rig.eventually(() -> assertThat(closedBy()).containsExactly(rig.group("verdicts")));
+    sql("alter table videos rename to away");
+    Rig.eventually(() -> assertThat(closedBy()).contains(rig.group("catalog")));
+  }
+
+  @Test
+  void renamedColumnThatHidesClosesSearches() {
+    sql("alter table blocks rename region to r");
+    Rig.eventually(() -> assertThat(closedBy()).containsExactly(rig.group("blocks")));
+  }
+
+  private List<Integer> closedBy() throws InterruptedException {
+    return rig.gaps().stream()
+        .filter(gap -> gap.closes(rig.node.configuration()))
+        .map(Gap::group)
+        .toList();
   }
 
   @Test
