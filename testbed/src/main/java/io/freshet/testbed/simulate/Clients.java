@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.server.CollectionServices;
+
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -140,7 +142,7 @@ final class Clients {
 
   private <T> void ask(
       boolean timed,
-      Function<Node, CompletableFuture<T>> request,
+      Function<CollectionServices, CompletableFuture<T>> request,
       Consumer<T> answered,
       Runnable failed) {
     SimulatedNode machine = cluster.anyMachine();

@@ -1,5 +1,10 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.control.CollectionId;
+import io.freshet.server.CollectionServices;
+import io.freshet.control.Control;
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -32,7 +37,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The real nodes on a world's machines. */
+/** The real nodes on a world's machines, as one collection sees them. */
 final class Cluster {
   static final int ZONES = 3;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(8);
@@ -47,9 +52,14 @@ final class Cluster {
   private final Checker checker;
   private final Shape shape;
   private final List<SimulatedNode> machines;
-  private final Map<SimulatedNode, Node> nodes = new HashMap<>();
-  private final Map<SimulatedNode, Duration> generationCosts = new HashMap<>();
-  private final Set<SimulatedNode> destroyed = new HashSet<>();
+  private final String collection;
+
+/** By name, the views of the collections that are checked. All share the machines and their nodes. */
+private final Map<String, Cluster> views;
+
+private final Map<SimulatedNode, Node> nodes;
+private final Map<SimulatedNode, Duration> generationCosts;
+private final Set<SimulatedNode> destroyed;
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private final List<ViewWatcher> viewWatchers = new ArrayList<>();
   private int founders;
@@ -69,6 +79,9 @@ final class Cluster {
     this.checker = checker;
     this.shape = shape;
     this.founders = shape.nodes();
+collection = CollectionId.DEFAULT.name();
+views = new HashMap<>(Map.of(collection, this));
+nodes = new HashMap<>(); generationCosts = new HashMap<>(); destroyed = new HashSet<>();
     String name = "n%0" + String.valueOf(shape.nodes() - 1).length() + "d";
     machines =
         IntStream.range(0, shape.nodes()).mapToObj(i -> world.node(name.formatted(i))).toList();
@@ -78,7 +91,16 @@ final class Cluster {
     }
   }
 
-  Shape shape() {
+  /** A view of another collection, which need not exist yet. */
+Cluster(Cluster first, String collection, Checker checker) {
+this.collection = collection; this.checker = checker;
+world = first.world; referee = first.referee; shape = first.shape; machines = first.machines; views = first.views; nodes = first.nodes; generationCosts = first.generationCosts; destroyed = first.destroyed;
+views.put(collection, this);
+}
+
+private Cluster first() { return requireNonNull(views.get(CollectionId.DEFAULT.name())); }
+
+Shape shape() {
     return shape;
   }
 
@@ -131,8 +153,17 @@ final class Cluster {
     return machine.isUp() ? nodes.get(machine) : null;
   }
 
-  @Nullable ClusterMap mapOn(SimulatedNode machine) {
-    Node node = nodeOn(machine);
+  /** Null also if that node has not heard of the collection. */
+@Nullable CollectionServices servicesOn(SimulatedNode machine) {
+return servicesOn(machine, collection);
+}
+
+@Nullable CollectionServices servicesOn(SimulatedNode machine, String name) {
+Node node = nodeOn(machine);
+return node == null ? null : node.collections().stream().filter(each -> each.id().name().equals(name)).findAny().orElse(null);
+}
+
+@Nullable ClusterMap mapOn(SimulatedNode machine) { CollectionServices node = servicesOn(machine);
     return node == null ? null : node.control().view().map();
   }
 
@@ -169,7 +200,9 @@ final class Cluster {
   }
 
   /** Starts the machine's node, unless it runs already or the machine is gone. */
-  void start(SimulatedNode machine) {
+  void start(SimulatedNode machine) { first().launch(machine); }
+
+private void launch(SimulatedNode machine) {
     if (machine.isUp() || destroyed.contains(machine)) {
       return;
     }
@@ -187,7 +220,7 @@ final class Cluster {
             .withReplaceAfter(shape.replaceAfter())
             .withConfiguration(Schema.CONFIGURATION);
     ShardIndex.Factory indexes =
-        indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine)), env);
+        indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine, /* isChecked= */ true)), env);
     env.loop()
         .execute(() -> {
           Node node =
@@ -200,8 +233,18 @@ final class Cluster {
                   new HotItemRanker(() -> world.spend(rankingCost)));
           nodes.put(machine, node);
           node.control().view().watch(map -> saw(machine.id(), map));
-        });
-  }
+node.serveCollections(own -> indexesOf(own, machine), _ -> {});
+});
+}
+
+private ShardIndex.Factory indexesOf(Control own, SimulatedNode machine) {
+Cluster view = views.get(own.collection().name());
+if (view == null) {
+return StoreIndex.factory(own.environment().disk(), new IndexWatch(machine, /* isChecked= */ false));
+}
+own.view().watch(map -> view.saw(machine.id(), map));
+return StoreIndex.factory(own.environment().disk(), view.new IndexWatch(machine, /* isChecked= */ true));
+}
 
   /** Shows the watcher each map as a node learns it. */
   void watchMaps(BiConsumer<NodeId, ClusterMap> watcher) {
@@ -252,10 +295,13 @@ final class Cluster {
    */
   <T extends @Nullable Object> void ask(
       SimulatedNode machine,
-      Function<Node, CompletableFuture<T>> request,
-      Consumer<T> answered,
-      Runnable failed) {
-    Node node = nodeOn(machine);
+      Function<CollectionServices, CompletableFuture<T>> request, Consumer<T> answered, Runnable failed) {
+ask(machine, collection, request, answered, failed);
+}
+
+/** The same, of any collection. */
+<T extends @Nullable Object> void ask(SimulatedNode machine, String name, Function<CollectionServices, CompletableFuture<T>> request, Consumer<T> answered, Runnable failed) {
+CollectionServices node = servicesOn(machine, name);
     if (node == null) {
       world.schedule(Duration.ofMillis(1), failed);
       return;
@@ -290,7 +336,9 @@ final class Cluster {
   private final class IndexWatch implements StoreIndex.Observer {
     private final SimulatedNode machine;
 
-    IndexWatch(SimulatedNode machine) {
+    private final boolean isChecked;
+
+IndexWatch(SimulatedNode machine, boolean isChecked) { this.isChecked = isChecked;
       this.machine = machine;
     }
 
@@ -303,7 +351,7 @@ final class Cluster {
     }
 
     @Override
-    public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) {
+    public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) { if (!isChecked) { return; }
       viewWatchers.forEach(watcher -> watcher.opened(shard, index.index(), view));
       if (latestSeen == null) {
         return;

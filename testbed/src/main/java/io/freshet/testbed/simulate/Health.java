@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.server.CollectionServices;
+
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.consensus.Members;
@@ -77,7 +79,7 @@ final class Health {
       }
     }
     ControlStatus status =
-        requireNonNull(cluster.nodeOn(cluster.machines().getFirst())).control().admin().status();
+        requireNonNull(cluster.servicesOn(cluster.machines().getFirst())).control().admin().status();
     if (status.moving() > 0) {
       return Optional.of(status.moving() + " replicas are on the move: " + map.shards());
     }
@@ -118,8 +120,7 @@ final class Health {
     for (Placement placement : map.shards()) {
       int shard = placement.shard();
       for (SimulatedNode machine : machines(placement.search())) {
-        Node node = cluster.nodeOn(machine);
-        IndexView view =
+        CollectionServices node = cluster.servicesOn(machine); IndexView view =
             node == null ? null : node.views().acquire(shard, index, cut.sequence(shard));
         if (view == null) {
           return Optional.of(
@@ -153,8 +154,7 @@ final class Health {
   private String groupOf(ClusterMap map, int shard) {
     int attempt = 0;
     for (SimulatedNode machine : machines(map.placement(shard).staging())) {
-      Node node = cluster.nodeOn(machine);
-      attempt = node == null ? attempt : Math.max(attempt, node.control().attemptOf(shard));
+      CollectionServices node = cluster.servicesOn(machine); attempt = node == null ? attempt : Math.max(attempt, node.control().attemptOf(shard));
     }
     return ShardHost.groupName(map.clusterId(), shard, attempt);
   }

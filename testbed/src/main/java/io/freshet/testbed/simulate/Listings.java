@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.server.CollectionServices;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -411,7 +413,7 @@ final class Listings {
     return Optional.empty();
   }
 
-  <T> T ask(Function<Node, CompletableFuture<T>> request) {
+  <T> T ask(Function<CollectionServices, CompletableFuture<T>> request) {
     return simulation.insist(
         (done, failed) -> cluster.ask(cluster.anyMachine(), request, done, failed));
   }

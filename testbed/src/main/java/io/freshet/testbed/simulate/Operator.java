@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.server.CollectionServices;
+
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
@@ -27,7 +29,7 @@ final class Operator {
     requestOf(node -> request.apply(node.control().admin()));
   }
 
-  void requestOf(Function<Node, CompletableFuture<?>> request) {
+  void requestOf(Function<CollectionServices, CompletableFuture<?>> request) {
     openRequests++;
     cluster.ask(
         cluster.anyMachine(),
@@ -39,7 +41,7 @@ final class Operator {
   /** The most shards that any node knows to have been asked for. */
   int shardsWanted() {
     return cluster.machines().stream()
-        .map(cluster::nodeOn)
+        .map(cluster::servicesOn)
         .filter(Objects::nonNull)
         .mapToInt(node -> node.control().admin().status().shardsWanted())
         .max()

@@ -59,7 +59,10 @@ public final class SimulateCommand implements Subcommand {
           "Takes a safeguard away, to see a check fail: fsync-before-ack, disk-check, fetch-fence, exact-cut, permanent-tombstones, bulk-precedence, bulk-pacing or recovery-fence.")
   private List<String> without = new ArrayList<>();
 
-  @Option(
+  @Option(names = "--collections", description = "Adds a second collection with the same traffic and checks, and a third that is made and dropped. With an even seed the faults aim at the second.")
+private boolean collections;
+
+@Option(
       names = "--verbose",
       description =
           "Prints the nodes' logs, with simulated times. Given twice, also every message.")
@@ -74,7 +77,10 @@ public final class SimulateCommand implements Subcommand {
           "--nodes must be from %d to %d, not %d"
               .formatted(chosen.minimumNodes(), MAX_NODES, nodes));
     }
-    if (seeds < 1) {
+    if (collections && !Scenario.WITH_COLLECTIONS.contains(chosen)) {
+throw new InvalidInputException("--collections goes with the scenarios " + Scenario.WITH_COLLECTIONS.stream().map(Trial::label).toList());
+}
+if (seeds < 1) {
       throw new InvalidInputException("--seeds must be at least 1, not " + seeds);
     }
     // Lookups call real servers, so they are not simulated.
@@ -83,8 +89,8 @@ public final class SimulateCommand implements Subcommand {
         without.stream().map(name -> named("defence", name, simulated)).collect(Collectors.toSet());
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     return seeds == 1
-        ? runOne(new Trial(chosen, nodes, seed, removed), out)
-        : runMany(i -> new Trial(chosen, nodes, seed + i, removed), out);
+        ? runOne(new Trial(chosen, nodes, seed, removed, collections), out)
+        : runMany(i -> new Trial(chosen, nodes, seed + i, removed, collections), out);
   }
 
   /** The thread's name carries the simulated time and the node, in place of the real time. */

@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import org.jspecify.annotations.Nullable;
+
 import io.freshet.model.Fence;
 import io.freshet.model.Row;
 import io.freshet.search.query.ItemLookup;
@@ -19,7 +21,8 @@ final class Simulation {
   /** A second, in every scenario. */
   static final double USUAL_SEARCHES = 10;
 
-  private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
+  private static final String SECOND = "second";
+private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
   private static final Duration POLL = Duration.ofMillis(200);
 
   final World world;
@@ -36,33 +39,43 @@ final class Simulation {
   final Operator operator;
   private final Channels channels;
 
-  /** The narrator hears each phase and fault, with its time. */
-  Simulation(Trial trial, Consumer<String> narrator) {
-    this.trial = trial;
-    world = new World(trial.seed(), trial.defences());
+/** The run of the other checked collection, on the same machines; null if there is only one. */
+private final @Nullable Simulation beside;
 
-    referee = new Referee(world, narrator);
-    checker = new Checker(referee);
-    cluster =
-        new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()));
-    health = new Health(world, cluster);
+private final boolean isOfDefault;
+private final PassingCollection passing;
+
+  /** The narrator hears each phase and fault, with its time. */
+  Simulation(Trial trial, Consumer<String> narrator) { this(trial, narrator, null); }
+
+private Simulation(Trial trial, Consumer<String> narrator, @Nullable Simulation first) {
+this.trial = trial;
+isOfDefault = first == null;
+world = first == null ? new World(trial.seed(), trial.defences()) : first.world;
+referee = first == null ? new Referee(world, narrator) : first.referee;
+checker = new Checker(referee);
+cluster = first == null ? new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random())) : new Cluster(first.cluster, SECOND, checker);
+passing = first == null ? new PassingCollection(world, referee, cluster) : first.passing;
+health = new Health(world, cluster);
     clients = new Clients(world, referee, checker, cluster);
     operator = new Operator(cluster);
     nemesis = new Nemesis(world, referee, cluster, health, operator);
     channels = new Channels(world, referee, cluster);
     traffic = new Traffic(world, checker, cluster, clients, channels);
     viewers = new Viewers(world, referee, cluster);
+beside = first == null && trial.withCollections() ? new Simulation(trial, narrator, this) : first;
   }
 
   Report run() {
     Violation violation = null;
     try {
       referee.tell("starting " + cluster.shape());
-      trial.scenario().play(this);
-      checkFreshness(Duration.ofSeconds(1));
-      traffic.stop();
-      viewers.stop();
-      checkConvergence();
+      // Only the flooded index of default is made slow.
+boolean aimsBeside = trial.seed() % 2 == 0 && trial.scenario() != Scenario.FLOOD;
+trial.scenario().play(beside != null && aimsBeside ? beside : this);
+if (beside != null) { passing.stop(); heal(); beside.heal(); }
+finish();
+if (beside != null) { beside.finish(); await(passing::leftovers); }
     } catch (Violation broken) {
       violation = broken;
     } catch (RuntimeException | AssertionError crash) {
@@ -72,13 +85,19 @@ final class Simulation {
         trial,
         world.now(),
         world.steps(),
-        clients.writes(),
-        clients.reads(),
+        clients.writes() + (beside == null ? 0 : beside.clients.writes()), clients.reads() + (beside == null ? 0 : beside.clients.reads()),
         referee.finishDigest(),
         violation);
   }
 
-  /** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
+  private void finish() {
+checkFreshness(Duration.ofSeconds(1));
+traffic.stop();
+viewers.stop();
+checkConvergence();
+}
+
+/** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
   void boot() {
     bootQuietly();
     traffic.start();
@@ -89,11 +108,25 @@ final class Simulation {
     for (SimulatedNode machine : cluster.machines()) {
       world.schedule(Duration.ofMillis(world.random().nextInt(1000)), () -> cluster.start(machine));
     }
-    await(health::problem);
-    referee.tell("the cluster is whole");
-  }
+    if (beside != null) { bootBeside(beside); }
+await(health::problem);
+referee.tell("the cluster is whole");
+}
 
-  /** Ends all faults, and waits until every copy is back. */
+/** The collection that the scenario does not play with has its usual traffic throughout. */
+private void bootBeside(Simulation bystander) {
+Simulation first = isOfDefault ? this : bystander;
+Simulation second = isOfDefault ? bystander : this;
+await(first.health::problem);
+first.<Boolean>insist((done, failed) -> first.cluster.ask(cluster.anyMachine(), node -> node.control().admin().create(SECOND, Schema.CONFIGURATION).thenApply(_ -> true), done, failed));
+await(second.health::problem);
+bystander.traffic.start();
+bystander.viewers.searchAt(USUAL_SEARCHES);
+bystander.clients.expectFreshness(trial.scenario() == Scenario.FLOOD);
+passing.start();
+}
+
+/** Ends all faults, and waits until every copy is back. */
   void heal() {
     referee.tell("healing");
     nemesis.heal();
