@@ -1,5 +1,12 @@
 package io.freshet.testbed.simulate;
 
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
 import io.freshet.control.CollectionId;
 import io.freshet.server.CollectionServices;
 import io.freshet.control.Control;
@@ -136,16 +143,16 @@ Shape shape() {
   SimulatedNode anyMachine() {
     List<SimulatedNode> all = machines();
     SimulatedNode drawn = all.get(world.random().nextInt(all.size()));
-    return avoided.test(drawn) ? anyMachine() : drawn;
+    return first().avoided.test(drawn) ? anyMachine() : drawn;
   }
 
   /** Keeps clients away from one machine, as a load balancer would. */
   void avoid(@Nullable SimulatedNode machine) {
-    avoided = drawn -> drawn.equals(machine);
+    first().avoided = drawn -> drawn.equals(machine);
   }
 
   void avoidAll(Set<SimulatedNode> away) {
-    avoided = away::contains;
+    first().avoided = away::contains;
   }
 
   /** The node that runs on a machine, paused or not. */
@@ -167,7 +174,19 @@ return node == null ? null : node.collections().stream().filter(each -> each.id(
     return node == null ? null : node.control().view().map();
   }
 
-  /** The newest map that any node holds. */
+  /** The maps of all collections that a machine's node knows. */
+List<ClusterMap> allMapsOn(SimulatedNode machine) {
+Node node = nodeOn(machine);
+return node == null ? List.of() : node.collections().stream().flatMap(each -> Stream.ofNullable(each.control().view().map())).toList();
+}
+
+/** The newest map that any node holds of each collection. */
+Collection<ClusterMap> allMaps() {
+return machines.stream().flatMap(machine -> allMapsOn(machine).stream())
+ .collect(Collectors.toMap(ClusterMap::clusterId, map -> map, BinaryOperator.maxBy(Comparator.comparingLong(ClusterMap::version)), TreeMap::new)).values();
+}
+
+/** The newest map that any node holds. */
   @Nullable ClusterMap map() {
     ClusterMap newest = null;
     for (SimulatedNode machine : machines) {

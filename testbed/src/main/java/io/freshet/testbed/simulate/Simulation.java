@@ -43,6 +43,7 @@ private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
 private final @Nullable Simulation beside;
 
 private final boolean isOfDefault;
+private boolean hasBooted;
 private final PassingCollection passing;
 
   /** The narrator hears each phase and fault, with its time. */
@@ -120,6 +121,7 @@ Simulation second = isOfDefault ? bystander : this;
 await(first.health::problem);
 first.<Boolean>insist((done, failed) -> first.cluster.ask(cluster.anyMachine(), node -> node.control().admin().create(SECOND, Schema.CONFIGURATION).thenApply(_ -> true), done, failed));
 await(second.health::problem);
+second.hasBooted = true;
 bystander.traffic.start();
 bystander.viewers.searchAt(USUAL_SEARCHES);
 bystander.clients.expectFreshness(trial.scenario() == Scenario.FLOOD);
@@ -128,6 +130,7 @@ passing.start();
 
 /** Ends all faults, and waits until every copy is back. */
   void heal() {
+if (beside != null && !isOfDefault && !hasBooted) { beside.heal(); return; }
     referee.tell("healing");
     nemesis.heal();
     await(this::mend);
