@@ -11,7 +11,7 @@ groups:
           runbook: docs/monitoring.md#freshetclusterdown
 
       - alert: FreshetStale
-        expr: max by (job, group) (freshet_group_unserved_seconds) > 5
+        expr: max by (job, collection, group) (freshet_group_unserved_seconds) > 5
         for: 1m
         labels: {severity: page}
         annotations:
@@ -19,7 +19,7 @@ groups:
           runbook: docs/monitoring.md#freshetstale
 
       - alert: FreshetLookupsStuck
-        expr: max by (job, group) (freshet_group_owed_seconds) > 5
+        expr: max by (job, collection, group) (freshet_group_owed_seconds) > 5
         for: 2m
         labels: {severity: page}
         annotations:
@@ -27,7 +27,7 @@ groups:
           runbook: docs/monitoring.md#freshetlookupsstuck
 
       - alert: FreshetShardLeaderless
-        expr: max by (job) (freshet_shards_leaderless) > 0
+        expr: max by (job, collection) (freshet_shards_leaderless) > 0
         for: 1m
         labels: {severity: page}
         annotations:
@@ -35,8 +35,8 @@ groups:
           runbook: docs/monitoring.md#freshetshardleaderless
 
       - alert: FreshetQueriesFailing
-        expr: sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/search(es)?|GET /v1/items/.*", status=~"429|5.."}[5m]))
-          > 0.01 * sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/search(es)?|GET /v1/items/.*"}[5m]))
+        expr: sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/(.*/)?search(es)?|GET /v1/(.*/)?items/.*", status=~"429|5.."}[5m]))
+          > 0.01 * sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/(.*/)?search(es)?|GET /v1/(.*/)?items/.*"}[5m]))
         for: 2m
         labels: {severity: page}
         annotations:
@@ -44,14 +44,14 @@ groups:
           runbook: docs/monitoring.md#freshetqueriesfailing
 
       - alert: FreshetClosedByGap
-        expr: max by (job) (freshet_closed_by_gap) == 1
+        expr: max by (job, collection) (freshet_closed_by_gap) == 1
         labels: {severity: page}
         annotations:
           summary: "A source has a gap, so searches and gets are closed."
           runbook: docs/monitoring.md#freshetclosedbygap
 
       - alert: FreshetSourceStopped
-        expr: min by (job, source) (freshet_source_working) == 0
+        expr: min by (job, collection, source) (freshet_source_working) == 0
         for: 2m
         labels: {severity: page}
         annotations:
@@ -107,7 +107,7 @@ groups:
           runbook: docs/monitoring.md#freshetnodedown
 
       - alert: FreshetThrottling
-        expr: sum by (job) (rate(freshet_changes_total{kind="live", outcome="throttled"}[5m])) > 0
+        expr: sum by (job, collection) (rate(freshet_changes_total{kind="live", outcome="throttled"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -115,7 +115,7 @@ groups:
           runbook: docs/monitoring.md#freshetthrottling
 
       - alert: FreshetSourceNamed
-        expr: max by (job) (freshet_sources_stale) > 0
+        expr: max by (job, collection) (freshet_sources_stale) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -123,7 +123,7 @@ groups:
           runbook: docs/monitoring.md#freshetsourcenamed
 
       - alert: FreshetDeadLetters
-        expr: max by (job, source) (freshet_source_dead_letters) > 0
+        expr: max by (job, collection, source) (freshet_source_dead_letters) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -131,7 +131,7 @@ groups:
           runbook: docs/monitoring.md#freshetdeadletters
 
       - alert: FreshetMissedEvents
-        expr: delta(max by (job, group) (freshet_source_audit_repaired)[1h:1m]) > 0
+        expr: delta(max by (job, collection, group) (freshet_source_audit_repaired)[1h:1m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The source of {{ $labels.group }} made changes that it never sent."

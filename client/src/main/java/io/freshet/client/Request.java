@@ -54,7 +54,7 @@ public record Request(String method, String target, byte[] body, boolean repeata
   }
 
   /** The path and the query by which it reaches a collection; with null, {@code default}. */
-  String targetIn(@Nullable String collection) {
+  public String targetIn(@Nullable String collection) {
     return collection == null || isOfCluster()
         ? target
         : "/v1/collections/" + escape(collection) + target.substring("/v1".length());

@@ -244,6 +244,13 @@ public final class Consensus {
         .whenComplete((_, _) -> removing.remove(group));
   }
 
+  /** Whether this disk shows that a group has been founded, even if its replica does not run. */
+  public boolean knowsFounded(String group) {
+    return log.groups().stream()
+        .anyMatch(stored ->
+            stored.name().equals(group) && (stored.hasJoined() || stored.state().getHeld()));
+  }
+
   /** The groups of which the disk holds a replica, even one that waits to join, sorted. */
   public List<String> groupsOnDisk() {
     return log.groups().stream()

@@ -154,6 +154,7 @@ public final class Control {
     return led.thenApply(shards ->
         NodeReport.newBuilder()
             .putAllLed(shards)
+            .addAllJoined(shardHost == null ? List.of() : shardHost.joined())
             .setCutMillis(Math.max(cuts.millis(), keeper.millis()))
             .build());
   }

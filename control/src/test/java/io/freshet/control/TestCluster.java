@@ -2,6 +2,8 @@ package io.freshet.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.Consensus;
@@ -44,6 +46,9 @@ final class TestCluster {
 
   /** What some nodes are left of their cores. */
   final Map<String, Double> cpuShares = new HashMap<>();
+
+  /** By node and name, the latest of each collection other than {@code default}. */
+  final Table<String, String, Control> collections = HashBasedTable.create();
 
   boolean networked;
 
@@ -108,6 +113,17 @@ final class TestCluster {
     ShardReplicas<Tally, Long> shards = control.hostShards((_, store) -> new Tally(store));
     shards.describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
     nodes.put(name, new Node(node, control, shards));
+    reportSearchReplicas(control, env);
+    control.startCollectionsBy(other -> {
+      other
+          .hostShards((_, store) -> new Tally(store))
+          .describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
+      reportSearchReplicas(other, env);
+      collections.put(name, other.collection().name(), other);
+    });
+  }
+
+  private static void reportSearchReplicas(Control control, Environment env) {
     control
         .view()
         .watch(map ->

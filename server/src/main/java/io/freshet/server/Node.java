@@ -72,7 +72,13 @@ public final class Node {
     control = new Control(env, consensus, node, cluster, validator);
     first = new CollectionServices(consensus, control, indexes, ranker);
     collections.add(first);
-    env.loop().repeat(Crowding.PERIOD, () -> { reportCrowding(); shareCache(); });
+    env.loop()
+        .repeat(
+            Crowding.PERIOD,
+            () -> {
+              reportCrowding();
+              shareCache();
+            });
   }
 
   /**
@@ -107,11 +113,12 @@ public final class Node {
   }
 
   private void shareCache() {
-double claims = collections.stream().mapToDouble(each -> each.shards().claimOnCache()).sum();
-collections.forEach(each -> each.shards().shareCacheWith(Math.max(0, claims - each.shards().claimOnCache())));
-}
+    double claims = collections.stream().mapToDouble(each -> each.shards().claimOnCache()).sum();
+    collections.forEach(
+        each -> each.shards().shareCacheWith(Math.max(0, claims - each.shards().claimOnCache())));
+  }
 
-/** First {@code default}, whose parts the methods below give. Any thread may call. */
+  /** First {@code default}, whose parts the methods below give. Any thread may call. */
   public List<CollectionServices> collections() {
     return List.copyOf(collections);
   }

@@ -72,8 +72,8 @@ public final class StagingService {
 
   private static final Duration LEADERS_TICK = TICK.dividedBy(2);
 
-private static final int ROWS_OF_A_FULL_CLAIM = 100_000;
-private static final double LEAST_CLAIM = 1.0 / 32;
+  private static final int ROWS_OF_A_FULL_CLAIM = 100_000;
+  private static final double LEAST_CLAIM = 1.0 / 32;
 
   /** Puts this node's replicas where placement wants them. */
   public interface Host {
@@ -91,7 +91,7 @@ private static final double LEAST_CLAIM = 1.0 / 32;
   private final Splits splits;
   private final NavigableMap<Integer, ShardLeader> leaders = new TreeMap<>();
   private long localRows;
-private double claimsOfOthers;
+  private double claimsOfOthers;
   private int replicaCount = 1;
 
   public StagingService(Environment env, ClusterView cluster, Host host) {
@@ -225,18 +225,25 @@ private double claimsOfOthers;
 
   private long cacheBytesPerShard() {
     double own = claimOnCache();
-double share = own == 0 ? 1 / (1 + claimsOfOthers) : own / (own + claimsOfOthers);
-return (long) (share * Rows.budget(env.bytesFor(HeapShare.ROW_CACHE), localRows)) / replicaCount;
-}
+    double share = own == 0 ? 1 / (1 + claimsOfOthers) : own / (own + claimsOfOthers);
+    return (long) (share * Rows.budget(env.bytesFor(HeapShare.ROW_CACHE), localRows))
+        / replicaCount;
+  }
 
-/** A node's collections share its cache of rows by this. A replica with few rows counts for less than 1. */
-public double claimOnCache() {
-return Math.clamp((double) localRows / ROWS_OF_A_FULL_CLAIM, LEAST_CLAIM * replicas.local().size(), replicas.local().size());
-}
+  /**
+   * A node's collections share its cache of rows by this. A replica with few rows counts for less
+   * than 1.
+   */
+  public double claimOnCache() {
+    return Math.clamp(
+        (double) localRows / ROWS_OF_A_FULL_CLAIM,
+        LEAST_CLAIM * replicas.local().size(),
+        replicas.local().size());
+  }
 
-public void shareCacheWith(double claimsOfOtherCollections) {
-claimsOfOthers = claimsOfOtherCollections;
-}
+  public void shareCacheWith(double claimsOfOtherCollections) {
+    claimsOfOthers = claimsOfOtherCollections;
+  }
 
   private void tick() {
     replicaCount = Math.max(1, replicas.local().size());

@@ -64,13 +64,13 @@ public final class BackupCommand extends RemoteCommand {
     if (keepDays < 0) {
       throw new InvalidInputException("--keep-days cannot be negative");
     }
-    Map<String, Boolean> existing = FolderContents.inCluster(client);
+    Map<String, FolderContents.Present> existing = FolderContents.inCluster(client);
     List<String> names = chosenAmong(existing);
-    FolderContents.note(folder, names, existing.keySet());
+    Map<String, Location> places = FolderContents.note(folder, names, existing);
     SequencedMap<String, ObjectNode> results = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
     for (String name : names) {
-      Location into = FolderContents.folderOf(folder, name);
+      Location into = requireNonNull(places.get(name));
       try {
         BackupRun.Result taken = Calls.asCommand(() -> take(client.collection(name), name, into));
         results.put(name, Bodies.MAPPER.valueToTree(taken));
@@ -93,7 +93,7 @@ public final class BackupCommand extends RemoteCommand {
     return results.size() == names.size() ? 0 : 1;
   }
 
-  private List<String> chosenAmong(Map<String, Boolean> existing) {
+  private List<String> chosenAmong(Map<String, FolderContents.Present> existing) {
     for (String name : namedCollections()) {
       if (!existing.containsKey(name)) {
         throw new InvalidInputException(Names.unknown("collection", name, existing.keySet()));
@@ -102,7 +102,8 @@ public final class BackupCommand extends RemoteCommand {
     return !namedCollections().isEmpty()
         ? namedCollections().stream().distinct().toList()
         : existing.keySet().stream()
-            .filter(name -> existing.size() == 1 || requireNonNull(existing.get(name)))
+            .filter(
+                name -> existing.size() == 1 || requireNonNull(existing.get(name)).isConfigured())
             .toList();
   }
 

@@ -1,7 +1,6 @@
 package io.freshet.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -11,7 +10,6 @@ import io.freshet.cli.remote.TextTable;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;
-import io.freshet.control.CollectionId;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.ChildGroups;
 import io.freshet.model.json.Json;
@@ -111,7 +109,22 @@ public final class RestoreCommand extends RemoteCommand {
 
   @Override
   protected int run(FreshetClient client) throws IOException {
-    Map<String, Location> chosen = chosen();
+    RestoreChoice choice =
+        new RestoreChoice(folder, at == null ? null : at.toInstant(), err()::println);
+    Map<String, Location> chosen =
+        list && namedCollections().isEmpty()
+            ? choice.all()
+            : choice.chosen(namedCollections(), from);
+    for (Location each : chosen.values()) {
+      BackupFolder backups = new BackupFolder(each);
+      if (backups.newest().isEmpty() && !(list && chosen.size() > 1)) {
+        throw new InvalidInputException(
+            each
+                + " holds no backup"
+                + (chosen.size() > 1 ? "; name the others with --collection" : ""));
+      }
+      backups.warnOfDamage(err()::println);
+    }
     if (list) {
       return listPoints(chosen);
     }
@@ -131,68 +144,6 @@ public final class RestoreCommand extends RemoteCommand {
         _ ->
             done.forEach((name, one) ->
                 one.lines().forEach(line -> say(done.size() == 1 ? line : name + ": " + line))));
-  }
-
-  /**
-   * By the name that each gets in the cluster, the folders to restore. All are checked before any
-   * is begun.
-   */
-  private Map<String, Location> chosen() throws IOException {
-    FolderContents contents = FolderContents.read(folder);
-    List<String> held = new ArrayList<>(contents.collections());
-    if (holdsPoints(FolderContents.DEFAULT) || held.isEmpty()) {
-      held.addFirst(FolderContents.DEFAULT);
-    }
-    List<String> named = namedCollections();
-    if (from != null && named.size() != 1) {
-      throw new InvalidInputException("--from needs one --collection to restore into");
-    }
-    Map<String, Location> chosen = new LinkedHashMap<>();
-    for (String name : named.isEmpty() ? held : named) {
-      // The only collection of a backup may be restored under any name.
-      String source =
-          from != null
-              ? CollectionId.checkName(from)
-              : named.size() == 1 && held.size() == 1 && !holdsPoints(name)
-                  ? held.getFirst()
-                  : name;
-      Location its = FolderContents.folderOf(folder, source);
-      BackupFolder backups = new BackupFolder(its);
-      if (named.isEmpty() && !list && contents.dropped().contains(name)) {
-        err()
-            .println(
-                "The collection %1$s is left out, since it had been dropped by the last backup. To get it, add --collection %1$s."
-                    .formatted(name));
-      } else if (backups.newest().isEmpty()) {
-        throw new InvalidInputException(
-            its
-                + " holds no backup"
-                + (held.size() > 1
-                    ? "; choose among " + String.join(", ", held) + " with --collection"
-                    : ""));
-      } else if (named.isEmpty()
-          && held.size() > 1
-          && at != null
-          && backups.points().stream()
-              .allMatch(point -> point.takenAt().isAfter(requireNonNull(at).toInstant()))) {
-        err()
-            .println(
-                "The collection %s is left out, since its first point is from after %s."
-                    .formatted(name, at));
-      } else {
-        backups.warnOfDamage(err()::println);
-        chosen.put(name, its);
-      }
-    }
-    if (chosen.isEmpty()) {
-      throw new InvalidInputException(
-          "no collection of " + folder + " is left to restore; see --list");
-    }
-    return chosen;
-  }
-
-  private boolean holdsPoints(String collection) throws IOException {
-    return new BackupFolder(FolderContents.folderOf(folder, collection)).newest().isPresent();
   }
 
   private Done restore(FreshetClient client, String collection, Location folder)

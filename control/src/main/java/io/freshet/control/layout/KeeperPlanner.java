@@ -3,6 +3,7 @@ package io.freshet.control.layout;
 import com.google.common.hash.Hashing;
 import com.google.common.math.IntMath;
 import io.freshet.control.Cuts;
+import io.freshet.control.Recoveries;
 import io.freshet.control.Role;
 import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Heartbeat;
@@ -120,7 +121,13 @@ public final class KeeperPlanner {
 
   private Epoch first(int range, int shards) {
     int size = Math.min(SHARDS_A_RANGE, shards - range * SHARDS_A_RANGE);
-    return successor(Epoch.newBuilder().setRange(range).build(), Collections.nCopies(size, 0L));
+    // Keepers take an epoch with a lower number for that of a control group which is shut out.
+    Epoch none =
+        Epoch.newBuilder()
+            .setRange(range)
+            .setNumber(Recoveries.firstCount(layout.recovery()))
+            .build();
+    return successor(none, Collections.nCopies(size, 0L));
   }
 
   private Epoch step(Epoch epoch) {

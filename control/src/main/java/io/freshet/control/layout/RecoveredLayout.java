@@ -84,7 +84,7 @@ public record RecoveredLayout(
     Shard.Builder next = shard.toBuilder();
     LedShard found = led.get(shard.getNumber());
     if (found == null) {
-      if (!shard.getFounded()) {
+      if (!shard.getFounded() && shard.hasSplit()) {
         next.getSplitBuilder().setAttempt(Recoveries.skip(recovery));
       }
       return next.build();
@@ -134,7 +134,9 @@ public record RecoveredLayout(
     int step = configuration() == null ? 0 : 1;
     List<Long> heads =
         layout.shards().subList(0, layout.servingShards()).stream()
-            .map(shard -> requireNonNull(led.get(shard.getNumber())).getHead() + step)
+            .map(shard -> led.get(shard.getNumber()))
+            // A shard that has no group yet holds nothing.
+            .map(found -> found == null ? 0 : found.getHead() + step)
             .toList();
     List<Epoch> epochs = new ArrayList<>();
     for (List<Long> floor : Lists.partition(heads, KeeperPlanner.SHARDS_A_RANGE)) {

@@ -116,6 +116,17 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
         .thenApply(_ -> led);
   }
 
+  /** The shards whose groups this node has joined. */
+  public List<Integer> joined() {
+    Layout layout = own.latest();
+    return layout.shards().stream()
+        .filter(shard ->
+            consensus.knowsFounded(
+                groupName(layout.cluster(), shard.getNumber(), Layout.attempt(shard))))
+        .map(Shard::getNumber)
+        .toList();
+  }
+
   private LedShard describe(int shard, Replica<M, R> leader) {
     return description
         .apply(requireNonNull(leader.machine()))

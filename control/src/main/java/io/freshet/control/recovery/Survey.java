@@ -1,5 +1,6 @@
 package io.freshet.control.recovery;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Maps;
@@ -123,6 +124,8 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
                       return report.toBuilder()
                           .clearLed()
                           .putAllLed(own.getLedMap())
+                          .clearJoined()
+                          .addAllJoined(own.getJoinedList())
                           .setCutMillis(own.getCutMillis())
                           .build();
                     })));
@@ -166,10 +169,26 @@ record Survey(Layout newest, NavigableSet<String> asked, NavigableMap<String, No
     return needed.stream()
         .filter(number -> {
           List<String> voters =
-              led.getOrDefault(number, LedShard.getDefaultInstance()).getMembers().getVotersList();
+              led.containsKey(number)
+                  ? requireNonNull(led.get(number)).getMembers().getVotersList()
+                  : foundersIfUnborn(number);
           return 2 * voters.stream().filter(nodes::contains).count() <= voters.size();
         })
         .toList();
+  }
+
+  /**
+   * A new collection's shard may have no group yet. Then it holds nothing, if most of its founders
+   * answer and none of those has joined. For any other shard this is empty.
+   */
+  private List<String> foundersIfUnborn(int number) {
+    Shard shard = number < newest.shards().size() ? newest.shards().get(number) : null;
+    return shard == null
+            || shard.hasSplit()
+            || shard.getFounded()
+            || !nodesThat(report -> report.getJoinedList().contains(number)).isEmpty()
+        ? List.of()
+        : shard.getStaging().getWantedList();
   }
 
   /** The latest time of the cut that any node has read, kept or been told. */

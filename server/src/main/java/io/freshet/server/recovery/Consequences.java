@@ -1,7 +1,6 @@
 package io.freshet.server.recovery;
 
 import io.freshet.control.recovery.Prospect;
-import io.freshet.model.config.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param operatorsKey the name of the key that stays in force; null in a cluster without keys
  */
-record Consequences(
-    Prospect prospect, @Nullable Configuration configuration, @Nullable String operatorsKey) {
+record Consequences(Prospect prospect, boolean hasSources, @Nullable String operatorsKey) {
 
   /** What may be lost, and what the yes vouches for. */
   List<String> risks() {
@@ -25,7 +23,7 @@ record Consequences(
                 .formatted(prospect.survivor()));
     if (!prospect.absent().isEmpty()) {
       risks.add(
-          "These nodes do not answer: %s. A change of the configuration, a drain or a number of copies that only they know of is lost."
+          "These nodes do not answer: %s. A change of the configuration, a new collection, a drain or a number of copies that only they know of is lost."
               .formatted(Prospect.named(prospect.absent())));
       risks.add(
           "Stop any of them that still runs out of this node's reach. Until it hears from the others, it could serve its own clients old answers.");
@@ -63,9 +61,5 @@ record Consequences(
     }
     steps.add("Check the configuration and any drains, and then take a backup.");
     return steps;
-  }
-
-  private boolean hasSources() {
-    return configuration != null && !configuration.sources().isEmpty();
   }
 }

@@ -1,6 +1,5 @@
 package io.freshet.server.recovery;
 
-import io.freshet.control.ClusterMap;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.recovery.Prospect;
 import io.freshet.control.recovery.Recovery;
@@ -12,6 +11,7 @@ import io.freshet.server.http.Refusal;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;
 import io.freshet.server.routes.Backend;
+import io.freshet.server.routes.Backends;
 import io.freshet.server.security.Keys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,10 +29,12 @@ public final class RecoveryRoutes {
   private record Done(long recovery, List<String> members, List<String> nextSteps) {}
 
   private final Backend backend;
+  private final Backends backends;
   private final @Nullable Keys keys;
 
-  public RecoveryRoutes(Backend backend, @Nullable Keys keys) {
-    this.backend = backend;
+  public RecoveryRoutes(Backends backends, @Nullable Keys keys) {
+    this.backends = backends;
+    backend = backends.first();
     this.keys = keys;
   }
 
@@ -89,10 +91,11 @@ public final class RecoveryRoutes {
   }
 
   private Consequences consequences(Prospect prospect, Call call) {
-    ClusterMap map = backend.view().map();
+
     return new Consequences(
         prospect,
-        map == null ? null : map.configuration(),
+        backends.all().stream()
+            .anyMatch(each -> each.isConfigured() && !each.configuration().sources().isEmpty()),
         keys == null ? null : call.grant().name());
   }
 }

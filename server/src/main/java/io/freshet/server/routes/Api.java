@@ -58,7 +58,7 @@ public final class Api {
             backends, backend -> new StatusRoutes(backend, backends, warmUp).routes(), List.of());
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(backends, warmUp, meters).routes());
-    routes.addAll(new RecoveryRoutes(first, keys).routes());
+    routes.addAll(new RecoveryRoutes(backends, keys).routes());
     routes.replaceAll(commands::guarded);
     routes.addAll(status.plain());
     if (roles.contains(Role.GATEWAY)) {

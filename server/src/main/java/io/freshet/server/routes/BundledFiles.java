@@ -43,7 +43,7 @@ final class BundledFiles {
 
   static List<Route> routes() {
     return List.of(
-        Route.get("/", _ -> serve("console/", "index.html")).allowEveryone(),
+        Route.get("/", _ -> serve("console/", "index.html")).allowEveryone().taking("collection"),
         Route.get("/console/{name}", call -> serve("console/", call.path("name"))).allowEveryone(),
         Route.get("/v1/openapi.yaml", _ -> serve("", "openapi.yaml")).allowEveryone());
   }

@@ -1185,6 +1185,8 @@ paths:
       operationId: getConsole
       summary: The web console. It asks for a key before it shows anything.
       security: []
+      parameters:
+        - {name: collection, in: query, schema: {type: string}, description: The collection that it shows.}
       responses:
         "200": {description: The page., content: {text/html: {}}}
 

@@ -74,6 +74,12 @@ public final class FaultsCommand implements Subcommand {
   @Option(names = "--wide", description = "Runs 11 nodes, of which a search must ask four.")
   private boolean wide;
 
+  @Option(
+      names = "--collections",
+      description =
+          "Also loads, splits, backs up and checks a second collection with the same ids.")
+  private boolean collections;
+
   @Option(names = "--tls", description = "Runs the nodes with credentials.")
   private boolean tls;
 
@@ -146,6 +152,9 @@ public final class FaultsCommand implements Subcommand {
     if (workload == Workload.SIGHT && !urls.isEmpty()) {
       throw new InvalidInputException(
           "--workload sight reads the nodes' files, and so takes no --url");
+    }
+    if (collections && !urls.isEmpty()) {
+      throw new InvalidInputException("--collections takes no --url");
     }
     tls |= workload == Workload.SIGHT;
     Files.createDirectories(dir);
@@ -234,7 +243,8 @@ public final class FaultsCommand implements Subcommand {
         fault != Fault.UPGRADE ? load() : load().without(Feature.REUSE, Feature.RANKING);
     Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
     LocalTrial trial =
-        new LocalTrial(List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed);
+        new LocalTrial(
+            List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed, collections);
     return trial.run(folder, this::say);
   }
 

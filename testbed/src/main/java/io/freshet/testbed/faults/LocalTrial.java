@@ -1,6 +1,7 @@
 package io.freshet.testbed.faults;
 
 import com.google.common.net.HostAndPort;
+import io.freshet.control.CollectionId;
 import io.freshet.testbed.faults.clients.Feature;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.history.Group;
@@ -21,9 +22,19 @@ import java.util.function.Consumer;
  *
  * @param hold how long each fault lasts
  * @param timed whether freshness is judged, where the faults leave it promised
+ * @param withCollections whether a {@link SecondCollection} is checked too
  */
 record LocalTrial(
-    List<Fault> faults, Nodes.Layout layout, Trial.Load load, Duration hold, boolean timed) {
+    List<Fault> faults,
+    Nodes.Layout layout,
+    Trial.Load load,
+    Duration hold,
+    boolean timed,
+    boolean withCollections) {
+  LocalTrial(
+      List<Fault> faults, Nodes.Layout layout, Trial.Load load, Duration hold, boolean timed) {
+    this(faults, layout, load, hold, timed, false);
+  }
 
   /** Strikes with the faults in turn. If a promise breaks, the history is saved beside the logs. */
   Trial.Result run(Path dir, Consumer<String> progress) throws IOException {
@@ -31,10 +42,19 @@ record LocalTrial(
             new Outside(
                 HostAndPort.fromHost("127.0.0.1"), load.features().contains(Feature.CONNECTORS));
         Nodes nodes = new Nodes(dir, layout, faults, configuration(outside));
-        Trial trial = new Trial(nodes.access(), outside, dir, nodes.disks())) {
+        Trial trial =
+            new Trial(
+                withCollections ? nodes.access().in(CollectionId.DEFAULT.name()) : nodes.access(),
+                outside,
+                dir,
+                nodes.disks());
+        SecondCollection second = withCollections ? new SecondCollection(trial, load, dir) : null) {
       BiConsumer<String, List<Integer>> note =
           (what, victims) -> {
             long time = trial.recorder.note(what, victims).start();
+            if (second != null) {
+              second.note(what, victims);
+            }
             progress.accept(
                 "  %10s %s %s"
                     .formatted(Event.seconds(time), what, victims.isEmpty() ? "" : victims));
@@ -44,13 +64,39 @@ record LocalTrial(
       if (faults.contains(Fault.KILL_BUILDER)) {
         trial.loadFirst(load.seed(), nemesis::killBuilder);
       }
-      return trial.run(
-          load,
-          hold.plusSeconds(15).multipliedBy(faults.size()),
-          timed && faults.stream().allMatch(Fault::isTimed),
-          traffic ->
-              faults.forEach(
-                  fault -> nemesis.strike(fault, traffic, trial.crowd, trial.lateSender)));
+      Duration expected = hold.plusSeconds(15).multipliedBy(faults.size());
+      boolean isTimed = timed && faults.stream().allMatch(Fault::isTimed);
+      Trial.Result result =
+          trial.run(
+              load,
+              expected,
+              isTimed,
+              traffic -> {
+                Consumer<Fault> strike =
+                    fault -> nemesis.strike(fault, traffic, trial.crowd, trial.lateSender);
+                if (second == null) {
+                  faults.forEach(strike);
+                } else {
+                  strikeBeside(second, () -> second.start(expected, isTimed), strike);
+                }
+              });
+      return second == null ? result : second.addTo(result);
+    }
+  }
+
+  /**
+   * A collection can be made only once an upgrade is finished, so a node is then killed once more.
+   */
+  private void strikeBeside(SecondCollection second, Runnable start, Consumer<Fault> strike) {
+    try {
+      boolean upgrades = faults.stream().anyMatch(Fault::changesRelease);
+      if (upgrades) {
+        faults.forEach(strike);
+      }
+      start.run();
+      (upgrades ? List.of(Fault.KILL_CONTROL_LEADER) : faults).forEach(strike);
+    } finally {
+      second.endLoad();
     }
   }
 

@@ -62,13 +62,28 @@ final class Trial implements AutoCloseable {
   private final Path dir;
   private final List<Path> disks;
   private final List<String> troubles = new ArrayList<>();
-  private final String run = "r" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 40);
+  private final String run;
 
   /**
    * @param dir for the clients' files, and for the history if a promise breaks
    * @param disks the nodes' data folders, if they are on this machine
    */
   Trial(Access access, Outside outside, Path dir, List<Path> disks) {
+    this(
+        access,
+        outside,
+        dir,
+        disks,
+        "r" + Long.toHexString(ThreadLocalRandom.current().nextLong() >>> 40));
+  }
+
+  /** A trial of another collection of the same cluster, whose items have the same ids. */
+  Trial beside(String collection, Outside its, Path itsDir) {
+    return new Trial(access.in(collection), its, itsDir, List.of(), run);
+  }
+
+  private Trial(Access access, Outside outside, Path dir, List<Path> disks, String run) {
+    this.run = run;
     this.disks = disks;
     this.access = access;
     this.outside = outside;

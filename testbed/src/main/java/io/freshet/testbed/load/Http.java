@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.freshet.cli.CommandException;
+import io.freshet.client.Request;
 import io.freshet.client.rotation.Answer;
 import io.freshet.client.rotation.Rotation;
 import io.freshet.client.rotation.Urgency;
@@ -113,6 +114,7 @@ public final class Http implements AutoCloseable {
   private final Duration timeout;
   private final Rotation rotation;
   private final @Nullable Path authority;
+  private volatile @Nullable String collection;
   private final List<Http> viewers = new CopyOnWriteArrayList<>();
 
   /**
@@ -210,6 +212,12 @@ public final class Http implements AutoCloseable {
     return send(null, node, "GET", path, new byte[0], Rotation.CHECK_TIMEOUT);
   }
 
+  /** From now on, the paths of items and configurations reach this collection. */
+  public Http aimedAt(@Nullable String name) {
+    collection = name;
+    return this;
+  }
+
   public int nodes() {
     return urls.size();
   }
@@ -262,7 +270,11 @@ public final class Http implements AutoCloseable {
     RequestOptions options =
         new RequestOptions()
             .setMethod(HttpMethod.valueOf(method))
-            .setAbsoluteURI(urls.get(node) + path)
+            .setAbsoluteURI(
+                urls.get(node)
+                    + (collection == null
+                        ? path
+                        : new Request(method, path, body, true).targetIn(collection)))
             .setConnectTimeout(limit.toMillis())
             .setIdleTimeout(limit.toMillis())
             .putHeader("Content-Type", "application/json");

@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.server.CollectionServices;
-
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -10,7 +8,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.WriteResult;
 import io.freshet.search.query.ItemLookup;
-import io.freshet.server.Node;
+import io.freshet.server.CollectionServices;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;

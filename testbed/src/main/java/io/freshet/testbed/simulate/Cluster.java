@@ -1,19 +1,11 @@
 package io.freshet.testbed.simulate;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
-
-import io.freshet.control.CollectionId;
-import io.freshet.server.CollectionServices;
-import io.freshet.control.Control;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
+import io.freshet.control.CollectionId;
+import io.freshet.control.Control;
 import io.freshet.control.NodeSettings;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
@@ -24,24 +16,31 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.rpc.TransportRpc;
 import io.freshet.search.IndexView;
 import io.freshet.search.ShardIndex;
+import io.freshet.server.CollectionServices;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real nodes on a world's machines, as one collection sees them. */
@@ -61,12 +60,14 @@ final class Cluster {
   private final List<SimulatedNode> machines;
   private final String collection;
 
-/** By name, the views of the collections that are checked. All share the machines and their nodes. */
-private final Map<String, Cluster> views;
+  /**
+   * By name, the views of the collections that are checked. All share the machines and their nodes.
+   */
+  private final Map<String, Cluster> views;
 
-private final Map<SimulatedNode, Node> nodes;
-private final Map<SimulatedNode, Duration> generationCosts;
-private final Set<SimulatedNode> destroyed;
+  private final Map<SimulatedNode, Node> nodes;
+  private final Map<SimulatedNode, Duration> generationCosts;
+  private final Set<SimulatedNode> destroyed;
   private final List<BiConsumer<NodeId, ClusterMap>> mapWatchers = new ArrayList<>();
   private final List<ViewWatcher> viewWatchers = new ArrayList<>();
   private int founders;
@@ -86,9 +87,11 @@ private final Set<SimulatedNode> destroyed;
     this.checker = checker;
     this.shape = shape;
     this.founders = shape.nodes();
-collection = CollectionId.DEFAULT.name();
-views = new HashMap<>(Map.of(collection, this));
-nodes = new HashMap<>(); generationCosts = new HashMap<>(); destroyed = new HashSet<>();
+    collection = CollectionId.DEFAULT.name();
+    views = new HashMap<>(Map.of(collection, this));
+    nodes = new HashMap<>();
+    generationCosts = new HashMap<>();
+    destroyed = new HashSet<>();
     String name = "n%0" + String.valueOf(shape.nodes() - 1).length() + "d";
     machines =
         IntStream.range(0, shape.nodes()).mapToObj(i -> world.node(name.formatted(i))).toList();
@@ -99,15 +102,25 @@ nodes = new HashMap<>(); generationCosts = new HashMap<>(); destroyed = new Hash
   }
 
   /** A view of another collection, which need not exist yet. */
-Cluster(Cluster first, String collection, Checker checker) {
-this.collection = collection; this.checker = checker;
-world = first.world; referee = first.referee; shape = first.shape; machines = first.machines; views = first.views; nodes = first.nodes; generationCosts = first.generationCosts; destroyed = first.destroyed;
-views.put(collection, this);
-}
+  Cluster(Cluster first, String collection, Checker checker) {
+    this.collection = collection;
+    this.checker = checker;
+    world = first.world;
+    referee = first.referee;
+    shape = first.shape;
+    machines = first.machines;
+    views = first.views;
+    nodes = first.nodes;
+    generationCosts = first.generationCosts;
+    destroyed = first.destroyed;
+    views.put(collection, this);
+  }
 
-private Cluster first() { return requireNonNull(views.get(CollectionId.DEFAULT.name())); }
+  private Cluster first() {
+    return requireNonNull(views.get(CollectionId.DEFAULT.name()));
+  }
 
-Shape shape() {
+  Shape shape() {
     return shape;
   }
 
@@ -161,32 +174,49 @@ Shape shape() {
   }
 
   /** Null also if that node has not heard of the collection. */
-@Nullable CollectionServices servicesOn(SimulatedNode machine) {
-return servicesOn(machine, collection);
-}
+  @Nullable CollectionServices servicesOn(SimulatedNode machine) {
+    return servicesOn(machine, collection);
+  }
 
-@Nullable CollectionServices servicesOn(SimulatedNode machine, String name) {
-Node node = nodeOn(machine);
-return node == null ? null : node.collections().stream().filter(each -> each.id().name().equals(name)).findAny().orElse(null);
-}
+  @Nullable CollectionServices servicesOn(SimulatedNode machine, String name) {
+    Node node = nodeOn(machine);
+    return node == null
+        ? null
+        : node.collections().stream()
+            .filter(each -> each.id().name().equals(name))
+            .findAny()
+            .orElse(null);
+  }
 
-@Nullable ClusterMap mapOn(SimulatedNode machine) { CollectionServices node = servicesOn(machine);
+  @Nullable ClusterMap mapOn(SimulatedNode machine) {
+    CollectionServices node = servicesOn(machine);
     return node == null ? null : node.control().view().map();
   }
 
   /** The maps of all collections that a machine's node knows. */
-List<ClusterMap> allMapsOn(SimulatedNode machine) {
-Node node = nodeOn(machine);
-return node == null ? List.of() : node.collections().stream().flatMap(each -> Stream.ofNullable(each.control().view().map())).toList();
-}
+  List<ClusterMap> allMapsOn(SimulatedNode machine) {
+    Node node = nodeOn(machine);
+    return node == null
+        ? List.of()
+        : node.collections().stream()
+            .flatMap(each -> Stream.ofNullable(each.control().view().map()))
+            .toList();
+  }
 
-/** The newest map that any node holds of each collection. */
-Collection<ClusterMap> allMaps() {
-return machines.stream().flatMap(machine -> allMapsOn(machine).stream())
- .collect(Collectors.toMap(ClusterMap::clusterId, map -> map, BinaryOperator.maxBy(Comparator.comparingLong(ClusterMap::version)), TreeMap::new)).values();
-}
+  /** The newest map that any node holds of each collection. */
+  Collection<ClusterMap> allMaps() {
+    return machines.stream()
+        .flatMap(machine -> allMapsOn(machine).stream())
+        .collect(
+            Collectors.toMap(
+                ClusterMap::clusterId,
+                map -> map,
+                BinaryOperator.maxBy(Comparator.comparingLong(ClusterMap::version)),
+                TreeMap::new))
+        .values();
+  }
 
-/** The newest map that any node holds. */
+  /** The newest map that any node holds. */
   @Nullable ClusterMap map() {
     ClusterMap newest = null;
     for (SimulatedNode machine : machines) {
@@ -219,9 +249,11 @@ return machines.stream().flatMap(machine -> allMapsOn(machine).stream())
   }
 
   /** Starts the machine's node, unless it runs already or the machine is gone. */
-  void start(SimulatedNode machine) { first().launch(machine); }
+  void start(SimulatedNode machine) {
+    first().launch(machine);
+  }
 
-private void launch(SimulatedNode machine) {
+  private void launch(SimulatedNode machine) {
     if (machine.isUp() || destroyed.contains(machine)) {
       return;
     }
@@ -239,7 +271,8 @@ private void launch(SimulatedNode machine) {
             .withReplaceAfter(shape.replaceAfter())
             .withConfiguration(Schema.CONFIGURATION);
     ShardIndex.Factory indexes =
-        indexKind.apply(StoreIndex.factory(env.disk(), new IndexWatch(machine, /* isChecked= */ true)), env);
+        indexKind.apply(
+            StoreIndex.factory(env.disk(), new IndexWatch(machine, /* isChecked= */ true)), env);
     env.loop()
         .execute(() -> {
           Node node =
@@ -252,18 +285,20 @@ private void launch(SimulatedNode machine) {
                   new HotItemRanker(() -> world.spend(rankingCost)));
           nodes.put(machine, node);
           node.control().view().watch(map -> saw(machine.id(), map));
-node.serveCollections(own -> indexesOf(own, machine), _ -> {});
-});
-}
+          node.serveCollections(own -> indexesOf(own, machine), _ -> {});
+        });
+  }
 
-private ShardIndex.Factory indexesOf(Control own, SimulatedNode machine) {
-Cluster view = views.get(own.collection().name());
-if (view == null) {
-return StoreIndex.factory(own.environment().disk(), new IndexWatch(machine, /* isChecked= */ false));
-}
-own.view().watch(map -> view.saw(machine.id(), map));
-return StoreIndex.factory(own.environment().disk(), view.new IndexWatch(machine, /* isChecked= */ true));
-}
+  private ShardIndex.Factory indexesOf(Control own, SimulatedNode machine) {
+    Cluster view = views.get(own.collection().name());
+    if (view == null) {
+      return StoreIndex.factory(
+          own.environment().disk(), new IndexWatch(machine, /* isChecked= */ false));
+    }
+    own.view().watch(map -> view.saw(machine.id(), map));
+    return StoreIndex.factory(
+        own.environment().disk(), view.new IndexWatch(machine, /* isChecked= */ true));
+  }
 
   /** Shows the watcher each map as a node learns it. */
   void watchMaps(BiConsumer<NodeId, ClusterMap> watcher) {
@@ -314,13 +349,20 @@ return StoreIndex.factory(own.environment().disk(), view.new IndexWatch(machine,
    */
   <T extends @Nullable Object> void ask(
       SimulatedNode machine,
-      Function<CollectionServices, CompletableFuture<T>> request, Consumer<T> answered, Runnable failed) {
-ask(machine, collection, request, answered, failed);
-}
+      Function<CollectionServices, CompletableFuture<T>> request,
+      Consumer<T> answered,
+      Runnable failed) {
+    ask(machine, collection, request, answered, failed);
+  }
 
-/** The same, of any collection. */
-<T extends @Nullable Object> void ask(SimulatedNode machine, String name, Function<CollectionServices, CompletableFuture<T>> request, Consumer<T> answered, Runnable failed) {
-CollectionServices node = servicesOn(machine, name);
+  /** The same, of any collection. */
+  <T extends @Nullable Object> void ask(
+      SimulatedNode machine,
+      String name,
+      Function<CollectionServices, CompletableFuture<T>> request,
+      Consumer<T> answered,
+      Runnable failed) {
+    CollectionServices node = servicesOn(machine, name);
     if (node == null) {
       world.schedule(Duration.ofMillis(1), failed);
       return;
@@ -357,7 +399,8 @@ CollectionServices node = servicesOn(machine, name);
 
     private final boolean isChecked;
 
-IndexWatch(SimulatedNode machine, boolean isChecked) { this.isChecked = isChecked;
+    IndexWatch(SimulatedNode machine, boolean isChecked) {
+      this.isChecked = isChecked;
       this.machine = machine;
     }
 
@@ -370,7 +413,10 @@ IndexWatch(SimulatedNode machine, boolean isChecked) { this.isChecked = isChecke
     }
 
     @Override
-    public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) { if (!isChecked) { return; }
+    public void opened(int shard, Configuration index, IndexView view, IntToLongFunction digests) {
+      if (!isChecked) {
+        return;
+      }
       viewWatchers.forEach(watcher -> watcher.opened(shard, index.index(), view));
       if (latestSeen == null) {
         return;

@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.server.CollectionServices;
-
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.consensus.Members;
@@ -15,6 +13,7 @@ import io.freshet.control.node.ShardHost;
 import io.freshet.model.Fence;
 import io.freshet.runtime.NodeId;
 import io.freshet.search.IndexView;
+import io.freshet.server.CollectionServices;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
@@ -79,7 +78,10 @@ final class Health {
       }
     }
     ControlStatus status =
-        requireNonNull(cluster.servicesOn(cluster.machines().getFirst())).control().admin().status();
+        requireNonNull(cluster.servicesOn(cluster.machines().getFirst()))
+            .control()
+            .admin()
+            .status();
     if (status.moving() > 0) {
       return Optional.of(status.moving() + " replicas are on the move: " + map.shards());
     }
@@ -120,7 +122,8 @@ final class Health {
     for (Placement placement : map.shards()) {
       int shard = placement.shard();
       for (SimulatedNode machine : machines(placement.search())) {
-        CollectionServices node = cluster.servicesOn(machine); IndexView view =
+        CollectionServices node = cluster.servicesOn(machine);
+        IndexView view =
             node == null ? null : node.views().acquire(shard, index, cut.sequence(shard));
         if (view == null) {
           return Optional.of(
@@ -154,7 +157,8 @@ final class Health {
   private String groupOf(ClusterMap map, int shard) {
     int attempt = 0;
     for (SimulatedNode machine : machines(map.placement(shard).staging())) {
-      CollectionServices node = cluster.servicesOn(machine); attempt = node == null ? attempt : Math.max(attempt, node.control().attemptOf(shard));
+      CollectionServices node = cluster.servicesOn(machine);
+      attempt = node == null ? attempt : Math.max(attempt, node.control().attemptOf(shard));
     }
     return ShardHost.groupName(map.clusterId(), shard, attempt);
   }

@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.server.CollectionServices;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -20,7 +18,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.search.query.ItemLookup;
-import io.freshet.server.Node;
+import io.freshet.server.CollectionServices;
 import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;

@@ -1,13 +1,12 @@
 package io.freshet.testbed.simulate;
 
-import io.freshet.server.CollectionServices;
-
 import io.freshet.control.Admin;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.ControlStatus;
 import io.freshet.control.NodeInfo;
 import io.freshet.runtime.NodeId;
+import io.freshet.server.CollectionServices;
 import io.freshet.server.Node;
 import io.freshet.simulation.SimulatedNode;
 import java.util.List;

@@ -189,7 +189,9 @@ final class RecoveryScript {
   }
 
   private boolean wouldLoseAShard(List<SimulatedNode> victims) {
-    return cluster.allMaps().stream().flatMap(map -> map.placements().stream()).map(Placement::staging)
+    return cluster.allMaps().stream()
+        .flatMap(map -> map.placements().stream())
+        .map(Placement::staging)
         .anyMatch(copies ->
             copies.stream().filter(ids(victims)::contains).count() > (copies.size() == 3 ? 1 : 0));
   }

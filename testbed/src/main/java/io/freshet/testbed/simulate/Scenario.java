@@ -1,8 +1,7 @@
 package io.freshet.testbed.simulate;
 
-import java.util.Set;
 import com.google.common.collect.Sets;
-
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** What happens to the cluster before it heals and is checked for convergence. */
@@ -60,10 +59,13 @@ public enum Scenario {
   /** Most of the control group is lost and recovered, and its old members return. */
   RECOVERY(7);
 
-  /** Those that make no claim about the exact places or the load of a cluster with one collection. */
-static final Set<Scenario> WITH_COLLECTIONS = Sets.immutableEnumSet(RANDOM, AMBUSH, POWER_CUT, FLOOD, REBUILD, SPLIT, RECOVERY);
+  /**
+   * Those that make no claim about the exact places or the load of a cluster with one collection.
+   */
+  static final Set<Scenario> WITH_COLLECTIONS =
+      Sets.immutableEnumSet(RANDOM, AMBUSH, POWER_CUT, FLOOD, REBUILD, SPLIT, RECOVERY);
 
-private final int minimumNodes;
+  private final int minimumNodes;
 
   Scenario(int minimumNodes) {
     this.minimumNodes = minimumNodes;

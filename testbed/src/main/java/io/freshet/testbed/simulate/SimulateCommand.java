@@ -59,10 +59,13 @@ public final class SimulateCommand implements Subcommand {
           "Takes a safeguard away, to see a check fail: fsync-before-ack, disk-check, fetch-fence, exact-cut, permanent-tombstones, bulk-precedence, bulk-pacing or recovery-fence.")
   private List<String> without = new ArrayList<>();
 
-  @Option(names = "--collections", description = "Adds a second collection with the same traffic and checks, and a third that is made and dropped. With an even seed the faults aim at the second.")
-private boolean collections;
+  @Option(
+      names = "--collections",
+      description =
+          "Adds a second collection with the same traffic and checks, and a third that is made and dropped. With an even seed the faults aim at the second.")
+  private boolean collections;
 
-@Option(
+  @Option(
       names = "--verbose",
       description =
           "Prints the nodes' logs, with simulated times. Given twice, also every message.")
@@ -78,9 +81,11 @@ private boolean collections;
               .formatted(chosen.minimumNodes(), MAX_NODES, nodes));
     }
     if (collections && !Scenario.WITH_COLLECTIONS.contains(chosen)) {
-throw new InvalidInputException("--collections goes with the scenarios " + Scenario.WITH_COLLECTIONS.stream().map(Trial::label).toList());
-}
-if (seeds < 1) {
+      throw new InvalidInputException(
+          "--collections goes with the scenarios "
+              + Scenario.WITH_COLLECTIONS.stream().map(Trial::label).toList());
+    }
+    if (seeds < 1) {
       throw new InvalidInputException("--seeds must be at least 1, not " + seeds);
     }
     // Lookups call real servers, so they are not simulated.

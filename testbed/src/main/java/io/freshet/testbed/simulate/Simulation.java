@@ -1,7 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import org.jspecify.annotations.Nullable;
-
 import io.freshet.model.Fence;
 import io.freshet.model.Row;
 import io.freshet.search.query.ItemLookup;
@@ -15,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run: its parts, and the phases that every scenario shares. */
 final class Simulation {
@@ -22,7 +21,7 @@ final class Simulation {
   static final double USUAL_SEARCHES = 10;
 
   private static final String SECOND = "second";
-private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
+  private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
   private static final Duration POLL = Duration.ofMillis(200);
 
   final World world;
@@ -39,32 +38,39 @@ private static final Duration HEALING_LIMIT = Duration.ofSeconds(90);
   final Operator operator;
   private final Channels channels;
 
-/** The run of the other checked collection, on the same machines; null if there is only one. */
-private final @Nullable Simulation beside;
+  /** The run of the other checked collection, on the same machines; null if there is only one. */
+  private final @Nullable Simulation beside;
 
-private final boolean isOfDefault;
-private boolean hasBooted;
-private final PassingCollection passing;
+  private final boolean isOfDefault;
+  private boolean hasBooted;
+  private final PassingCollection passing;
 
   /** The narrator hears each phase and fault, with its time. */
-  Simulation(Trial trial, Consumer<String> narrator) { this(trial, narrator, null); }
+  Simulation(Trial trial, Consumer<String> narrator) {
+    this(trial, narrator, null);
+  }
 
-private Simulation(Trial trial, Consumer<String> narrator, @Nullable Simulation first) {
-this.trial = trial;
-isOfDefault = first == null;
-world = first == null ? new World(trial.seed(), trial.defences()) : first.world;
-referee = first == null ? new Referee(world, narrator) : first.referee;
-checker = new Checker(referee);
-cluster = first == null ? new Cluster(world, referee, checker, trial.scenario().shape(trial.nodes(), world.random())) : new Cluster(first.cluster, SECOND, checker);
-passing = first == null ? new PassingCollection(world, referee, cluster) : first.passing;
-health = new Health(world, cluster);
+  private Simulation(Trial trial, Consumer<String> narrator, @Nullable Simulation first) {
+    this.trial = trial;
+    isOfDefault = first == null;
+    world = first == null ? new World(trial.seed(), trial.defences()) : first.world;
+    referee = first == null ? new Referee(world, narrator) : first.referee;
+    checker = new Checker(referee);
+    cluster =
+        first == null
+            ? new Cluster(
+                world, referee, checker, trial.scenario().shape(trial.nodes(), world.random()))
+            : new Cluster(first.cluster, SECOND, checker);
+    passing = first == null ? new PassingCollection(world, referee, cluster) : first.passing;
+    health = new Health(world, cluster);
     clients = new Clients(world, referee, checker, cluster);
     operator = new Operator(cluster);
     nemesis = new Nemesis(world, referee, cluster, health, operator);
     channels = new Channels(world, referee, cluster);
     traffic = new Traffic(world, checker, cluster, clients, channels);
     viewers = new Viewers(world, referee, cluster);
-beside = first == null && trial.withCollections() ? new Simulation(trial, narrator, this) : first;
+    beside =
+        first == null && trial.withCollections() ? new Simulation(trial, narrator, this) : first;
   }
 
   Report run() {
@@ -72,11 +78,18 @@ beside = first == null && trial.withCollections() ? new Simulation(trial, narrat
     try {
       referee.tell("starting " + cluster.shape());
       // Only the flooded index of default is made slow.
-boolean aimsBeside = trial.seed() % 2 == 0 && trial.scenario() != Scenario.FLOOD;
-trial.scenario().play(beside != null && aimsBeside ? beside : this);
-if (beside != null) { passing.stop(); heal(); beside.heal(); }
-finish();
-if (beside != null) { beside.finish(); await(passing::leftovers); }
+      boolean aimsBeside = trial.seed() % 2 == 0 && trial.scenario() != Scenario.FLOOD;
+      trial.scenario().play(beside != null && aimsBeside ? beside : this);
+      if (beside != null) {
+        passing.stop();
+        heal();
+        beside.heal();
+      }
+      finish();
+      if (beside != null) {
+        beside.finish();
+        await(passing::leftovers);
+      }
     } catch (Violation broken) {
       violation = broken;
     } catch (RuntimeException | AssertionError crash) {
@@ -86,19 +99,20 @@ if (beside != null) { beside.finish(); await(passing::leftovers); }
         trial,
         world.now(),
         world.steps(),
-        clients.writes() + (beside == null ? 0 : beside.clients.writes()), clients.reads() + (beside == null ? 0 : beside.clients.reads()),
+        clients.writes() + (beside == null ? 0 : beside.clients.writes()),
+        clients.reads() + (beside == null ? 0 : beside.clients.reads()),
         referee.finishDigest(),
         violation);
   }
 
   private void finish() {
-checkFreshness(Duration.ofSeconds(1));
-traffic.stop();
-viewers.stop();
-checkConvergence();
-}
+    checkFreshness(Duration.ofSeconds(1));
+    traffic.stop();
+    viewers.stop();
+    checkConvergence();
+  }
 
-/** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
+  /** Starts the nodes within a second of each other, and the traffic once the cluster is whole. */
   void boot() {
     bootQuietly();
     traffic.start();
@@ -109,28 +123,39 @@ checkConvergence();
     for (SimulatedNode machine : cluster.machines()) {
       world.schedule(Duration.ofMillis(world.random().nextInt(1000)), () -> cluster.start(machine));
     }
-    if (beside != null) { bootBeside(beside); }
-await(health::problem);
-referee.tell("the cluster is whole");
-}
+    if (beside != null) {
+      bootBeside(beside);
+    }
+    await(health::problem);
+    referee.tell("the cluster is whole");
+  }
 
-/** The collection that the scenario does not play with has its usual traffic throughout. */
-private void bootBeside(Simulation bystander) {
-Simulation first = isOfDefault ? this : bystander;
-Simulation second = isOfDefault ? bystander : this;
-await(first.health::problem);
-first.<Boolean>insist((done, failed) -> first.cluster.ask(cluster.anyMachine(), node -> node.control().admin().create(SECOND, Schema.CONFIGURATION).thenApply(_ -> true), done, failed));
-await(second.health::problem);
-second.hasBooted = true;
-bystander.traffic.start();
-bystander.viewers.searchAt(USUAL_SEARCHES);
-bystander.clients.expectFreshness(trial.scenario() == Scenario.FLOOD);
-passing.start();
-}
+  /** The collection that the scenario does not play with has its usual traffic throughout. */
+  private void bootBeside(Simulation bystander) {
+    Simulation first = isOfDefault ? this : bystander;
+    Simulation second = isOfDefault ? bystander : this;
+    await(first.health::problem);
+    first.<Boolean>insist((done, failed) ->
+        first.cluster.ask(
+            cluster.anyMachine(),
+            node ->
+                node.control().admin().create(SECOND, Schema.CONFIGURATION).thenApply(_ -> true),
+            done,
+            failed));
+    await(second.health::problem);
+    second.hasBooted = true;
+    bystander.traffic.start();
+    bystander.viewers.searchAt(USUAL_SEARCHES);
+    bystander.clients.expectFreshness(trial.scenario() == Scenario.FLOOD);
+    passing.start();
+  }
 
-/** Ends all faults, and waits until every copy is back. */
+  /** Ends all faults, and waits until every copy is back. */
   void heal() {
-if (beside != null && !isOfDefault && !hasBooted) { beside.heal(); return; }
+    if (beside != null && !isOfDefault && !hasBooted) {
+      beside.heal();
+      return;
+    }
     referee.tell("healing");
     nemesis.heal();
     await(this::mend);

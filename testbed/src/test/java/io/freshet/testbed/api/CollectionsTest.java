@@ -179,6 +179,16 @@ class CollectionsTest {
                     .json()))
         .containsExactly("right/a", "left/b");
     assertThat(
+            ids(node.send("POST", "/v1/searches", "{" + both + ",'merge':{'by':'sort'}}").json()))
+        .containsExactly("left/a", "right/a", "right/d", "left/b", "left/c");
+    assertThat(
+            node.send(
+                    "POST",
+                    "/v1/searches",
+                    "{" + both.replaceFirst("desc", "asc") + ",'merge':{'by':'sort'}}")
+                .body())
+        .contains("same types and directions");
+    assertThat(
             node.in("right")
                 .send("POST", "/v1/searches", "{'searches':[{'count':true}]}")
                 .json()
@@ -200,6 +210,8 @@ class CollectionsTest {
     awaitSearchable(old, token);
     String id = idOf("twice");
     await().atMost(Duration.ofMinutes(1)).until(() -> filesOf(id, 2).size() >= 2);
+    Path backup = dir.resolve("of-twice");
+    assertThat(old.command("backup", backup).exitCode()).isZero();
     assertThat(node.send("DELETE", "/v1/collections/twice", "").status()).isEqualTo(409);
     cluster.kill(2);
     try {
@@ -227,6 +239,15 @@ class CollectionsTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(() -> assertThat(node.get("/v1/status").json().path("problems")).isEmpty());
+
+    again.load(channel("b", "emmer", 1));
+    assertThat(again.command("backup", backup).exitCode()).isZero();
+    assertThat(node.in("later").command("restore", backup, "--from", "twice").exitCode()).isZero();
+    assertThat(
+            node.in("earlier").command("restore", backup.resolve("collections/twice")).exitCode())
+        .isZero();
+    assertThat(ids(search(node.in("later"), "{}"))).containsExactly("b");
+    assertThat(ids(search(node.in("earlier"), "{}"))).containsExactly("a");
   }
 
   private String idOf(String name) {

@@ -58,6 +58,25 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void showsTheCollectionThatIsChosen() throws IOException {
+    Caller channels = node.in("channels");
+    assertThat(channels.send("PUT", "/v1/config", Caller.YAML).status()).isEqualTo(200);
+    channels.get(
+        "/v1/cut?timeout_ms=60000&wait_for="
+            + channels.load(put("b0", "catalog", 1, "{'title':'bagel channel'}")));
+    open("search/bagel", PHONE);
+    browser.await("25 hits");
+    browser.await("channels");
+    assertFits("collections", PHONE);
+
+    browser.click("#collection option:first-child");
+
+    browser.await("bagel channel");
+    assertThat(browser.texts("h2 a")).containsExactly("b0");
+    assertThat(node.command("collections", "drop", "channels", "--yes").exitCode()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {PHONE, DESK})
   void searchFiltersSortsCountsExplainsAndPages(int width) throws IOException {

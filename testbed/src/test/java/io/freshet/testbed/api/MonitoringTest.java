@@ -199,10 +199,16 @@ class MonitoringTest {
   @Test
   void failuresOfEachKindOfQueryPage() throws IOException {
     String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
-    assertThat(matches("(?<=route=~\")POST /v1/search[^\"]+", alerts))
+    assertThat(matches("(?<=route=~\")POST /v1/[^\"]*search[^\"]+", alerts))
         .hasSize(2)
         .allSatisfy(routes ->
-            assertThat(List.of("POST /v1/search", "POST /v1/searches", "GET /v1/items/{id}"))
+            assertThat(
+                    List.of(
+                        "POST /v1/search",
+                        "POST /v1/searches",
+                        "GET /v1/items/{id}",
+                        "POST /v1/collections/{collection}/search",
+                        "GET /v1/collections/{collection}/items/{id}"))
                 .allMatch(route -> route.matches(routes)));
   }
 

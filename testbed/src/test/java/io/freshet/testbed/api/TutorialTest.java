@@ -1,8 +1,6 @@
 package io.freshet.testbed.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import io.freshet.cli.cluster.Ports;
@@ -13,15 +11,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,15 +27,10 @@ import tools.jackson.databind.JsonNode;
 /** Runs every block of the tutorial as it is written, but for the ports. */
 @Timeout(900)
 class TutorialTest {
-  private static final Pattern BLOCK = Pattern.compile("(?s)```(\\w*)\\n(.*?)```");
-
-  /** A line, and those that its quotes span. */
-  private static final Pattern COMMAND = Pattern.compile("(?:[^'\\n]++|'[^']*+')+");
-
   private static final Pattern HIT = Pattern.compile("(?m)^(\\w+)  \\(score");
 
   private final Ports ports = Ports.free(3);
-  private final StringBuilder exports = new StringBuilder();
+
   private final Queue<Consumer<String>> searches =
       new ArrayDeque<>(
           List.of(
@@ -57,10 +49,16 @@ class TutorialTest {
 
   private @TempDir Path folder;
   private String lastRequest = "";
+  private TutorialShell shell;
+
+  @BeforeEach
+  void openShell() {
+    shell = new TutorialShell(folder, ports);
+  }
 
   @AfterEach
   void stopWhatIsLeft() throws IOException, InterruptedException {
-    shell("for dir in data restored; do freshet cluster stop --dir $dir || true; done");
+    shell.run("for dir in data restored; do freshet cluster stop --dir $dir || true; done");
   }
 
   @Test
@@ -72,28 +70,23 @@ class TutorialTest {
           Files.readString(Path.of("../docs/tutorial.md"))
               .replace(":5432", ":" + URI.create(postgres.url("shop")).getPort())
               .replace("127.0.0.1:9092", kafka.address());
-      for (int node = 0; node < 3; node++) {
-        tutorial = tutorial.replace("127.0.0.1:740" + node, "127.0.0.1:" + ports.httpPort(node));
-      }
       int replies = 0;
-      for (MatchResult block : BLOCK.matcher(tutorial).results().toList()) {
-        String text = block.group(2);
-        switch (block.group(1)) {
+      for (TutorialShell.Block block : shell.blocksOf(tutorial)) {
+        String text = block.text();
+        switch (block.language()) {
           case "sql" ->
               Splitter.on(";\n").split(text).forEach(sql -> postgres.execute("shop", sql));
           case "yaml" -> Files.writeString(folder.resolve("freshet.yaml"), text);
-          case "sh" -> runAll(text);
+          case "sh" -> runAll(block.commands());
           case "json" -> {
             if (lastRequest.isEmpty()) {
               send(kafka, text.strip());
             } else {
               replies++;
-              until(
-                  lastRequest,
-                  reply -> assertHas(Json.MAPPER.readTree(reply), Json.MAPPER.readTree(text)));
+              shell.untilReplyHas(lastRequest, text);
             }
           }
-          default -> assertThat(block.group(1)).as("only output has no language").isEmpty();
+          default -> assertThat(block.language()).as("only output has no language").isEmpty();
         }
       }
       assertThat(searches).isEmpty();
@@ -108,74 +101,30 @@ class TutorialTest {
     }
   }
 
-  private void runAll(String block) throws IOException, InterruptedException {
-    for (String command : COMMAND.matcher(block).results().map(MatchResult::group).toList()) {
-      if (command.startsWith("export ")) {
-        exports.append(command).append('\n');
-      } else if (command.startsWith("kill -9 PID")) {
+  private void runAll(List<String> commands) throws IOException, InterruptedException {
+    for (String command : commands) {
+      if (command.startsWith("kill -9 PID")) {
         JsonNode cluster = Json.MAPPER.readTree(folder.resolve("data/cluster.json"));
-        shell(command.replace("PID", cluster.at("/nodes/1/pid").asString()));
+        shell.run(command.replace("PID", cluster.at("/nodes/1/pid").asString()));
       } else if (command.startsWith("freshet search")) {
-        until(command, searches.remove());
+        shell.until(command, searches.remove());
       } else if (command.contains("until both say \"running\"")) {
-        until(command, sources -> assertThat(sources).containsPattern("(?s)running.*running"));
+        shell.until(
+            command, sources -> assertThat(sources).containsPattern("(?s)running.*running"));
       } else if (command.startsWith("curl ")) {
         lastRequest = command;
-        shell(command);
+        shell.run(command);
       } else if (command.contains("names the dead node")) {
-        until(
+        shell.until(
             "{ " + command + "\n} || true",
             status -> assertThat(status).contains("" + ports.httpPort(1)));
       } else {
-        shell(command);
+        shell.run(command);
       }
-    }
-  }
-
-  /** The tutorial shows only a part of a reply. */
-  private static void assertHas(JsonNode reply, JsonNode shown) {
-    if (shown.isObject()) {
-      shown.forEachEntry((key, part) -> assertHas(reply.path(key), part));
-    } else if (shown.isArray()) {
-      assertThat(reply).hasSameSizeAs(shown);
-      for (int i = 0; i < shown.size(); i++) {
-        assertHas(reply.get(i), shown.get(i));
-      }
-    } else {
-      assertThat(reply).isEqualTo(shown);
     }
   }
 
   private static List<String> hits(String found) {
     return HIT.matcher(found).results().map(hit -> hit.group(1)).toList();
-  }
-
-  private void until(String command, Consumer<String> check) {
-    await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> check.accept(shell(command)));
-  }
-
-  private String shell(String command) throws IOException, InterruptedException {
-    String freshet =
-        """
-        export FRESHET_URL=http://127.0.0.1:%1$d
-        freshet() {
-          [[ $2 == start ]] && set -- "$@" --port %1$d
-          "$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1 --enable-native-access=ALL-UNNAMED io.freshet.cli.Main "$@"
-        }
-        """
-            .formatted(ports.first());
-    Path errors = folder.resolve("errors");
-    ProcessBuilder bash =
-        new ProcessBuilder("bash", "-c", freshet + exports + command)
-            .directory(folder.toFile())
-            .redirectError(errors.toFile());
-    bash.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    bash.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    Process process = bash.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    assertThat(process.waitFor())
-        .as("%s%n%s%s", command, output, Files.readString(errors))
-        .isZero();
-    return output;
   }
 }

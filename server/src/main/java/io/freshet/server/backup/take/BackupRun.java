@@ -83,8 +83,7 @@ public final class BackupRun {
     Optional<Manifest> last = backups.newest();
     if (last.isPresent() && !last.get().cluster().equals(cluster.start().cluster())) {
       throw new InvalidInputException(
-          folder
-              + " holds the backup of another cluster, or of a dropped collection of this name; use a new folder");
+          folder + " holds the backup of another cluster; use a new folder");
     }
     return backups;
   }

@@ -1,10 +1,14 @@
 package io.freshet.server.routes.read;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
 import io.freshet.model.config.Names;
 import io.freshet.search.query.SearchResult;
+import io.freshet.search.query.wire.SortKey;
 import io.freshet.server.http.Reply;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
@@ -93,6 +98,9 @@ final class MergedList {
     }
     if (member instanceof ObjectNode search) {
       search.put("limit", offset + limit);
+      if (isSorted) {
+        search.put("sort_values", true);
+      }
     }
   }
 
@@ -150,9 +158,28 @@ final class MergedList {
   }
 
   private Comparator<Head> order(List<SeveralSearches.Answer> answers) {
-    if (isSorted && answers.size() > 1) {
-      throw new InvalidInputException("merge.by \"sort\" cannot merge several searches yet");
+    if (!isSorted) {
+      return Comparator.comparingInt(Head::rank);
     }
-    return Comparator.comparingInt(Head::rank);
+    Set<List<SortKey>> orders =
+        answers.stream()
+            .map(answer ->
+                answer.result().search().getSortList().stream()
+                    .map(key -> key.toBuilder().clearField().build())
+                    .toList())
+            .collect(Collectors.toSet());
+    if (orders.stream()
+        .anyMatch(keys ->
+            keys.isEmpty() || keys.stream().anyMatch(key -> key.getKind() == SortKey.Kind.SCORE))) {
+      throw new InvalidInputException(
+          "merge.by \"sort\" needs a sort by fields in every search. Scores do not compare, so merge those by \"rank\"");
+    }
+    if (orders.size() > 1) {
+      throw new InvalidInputException(
+          "merge.by \"sort\" needs sort keys of the same types and directions in every search");
+    }
+    return Comparator.comparing(
+        head -> requireNonNull(head.hit().rank()).getKey(),
+        ByteString.unsignedLexicographicalComparator());
   }
 }

@@ -5,7 +5,7 @@
 // should be drawn again and again. A page may have a `form`, which stays in place whatever becomes
 // of its requests.
 
-import { forgetKey, hasKey, useKey } from "./api.js";
+import { call, collection, forgetKey, hasKey, useKey } from "./api.js";
 import { patch } from "./dom.js";
 import { overview } from "./overview.js";
 import { item } from "./records.js";
@@ -22,6 +22,7 @@ const main = document.querySelector("main");
 const errorLine = document.getElementById("error");
 const signIn = document.getElementById("sign-in");
 const forget = document.getElementById("forget");
+const chooser = document.getElementById("collection");
 
 let timer;
 let latest = 0;
@@ -102,6 +103,14 @@ function report(error) {
   errorLine.textContent = typeof error.code === "string" ? error.message : `This node does not answer (${error.message}).`;
 }
 
+/** It stays hidden while there is nothing to choose, or the list cannot be read. */
+async function listCollections() {
+  const { collections } = await call("GET", "v1/collections").catch(() => ({ collections: [] }));
+  const names = new Set([collection, ...collections.map(({ name }) => name)]);
+  chooser.replaceChildren(...[...names].sort().map((name) => new Option(name, name, false, name === collection)));
+  chooser.hidden = names.size < 2;
+}
+
 function act(request) {
   return () => {
     failedAction = null;
@@ -115,10 +124,13 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   failedAction = null;
   show();
+  listCollections();
 });
+chooser.addEventListener("change", () => (location.search = new URLSearchParams({ collection: chooser.value })));
 forget.addEventListener("click", () => {
   forgetKey();
   location.reload();
 });
 addEventListener("hashchange", open);
 open();
+listCollections();

@@ -1,8 +1,11 @@
 package io.freshet.testbed.faults.clients;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.freshet.cli.Main;
 import io.freshet.client.ClientBuilder;
 import io.freshet.client.FreshetClient;
+import io.freshet.control.CollectionId;
 import io.freshet.testbed.load.Http;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -27,8 +30,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authority null for a cluster without credentials
  * @param keyFile holds an admin key. Without it, the key is that in {@code FRESHET_API_KEY}.
+ * @param collection null to name none, as a user of a cluster with one collection does
  */
-public record Access(List<String> urls, @Nullable Path authority, @Nullable Path keyFile) {
+public record Access(
+    List<String> urls,
+    @Nullable Path authority,
+    @Nullable Path keyFile,
+    @Nullable String collection) {
+  public Access(List<String> urls, @Nullable Path authority, @Nullable Path keyFile) {
+    this(urls, authority, keyFile, null);
+  }
+
+  public Access in(String name) {
+    return new Access(urls, authority, keyFile, name);
+  }
+
+  /** Whether it leads to another collection than {@code default}. */
+  boolean isOfAnother() {
+    return collection != null && !collection.equals(CollectionId.DEFAULT.name());
+  }
+
   /** How long a client waits for an answer. It is above the longest wait that a node makes. */
   private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
@@ -44,7 +65,7 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
   }
 
   Http http(Duration timeout) {
-    return new Http(urls, authority, key(), timeout);
+    return new Http(urls, authority, key(), timeout).aimedAt(isOfAnother() ? collection : null);
   }
 
   /** A client that shares nothing with {@link #http}, and reads a reply only when asked to. */
@@ -77,7 +98,9 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
       builder.trust(authority);
     }
     String key = key();
-    return (key == null ? builder : builder.apiKey(key)).build();
+    return (key == null ? builder : builder.apiKey(key))
+        .build()
+        .collection(requireNonNullElse(collection, CollectionId.DEFAULT.name()));
   }
 
   /** Runs a {@code freshet} command against the cluster, in this process. */
@@ -86,6 +109,9 @@ public record Access(List<String> urls, @Nullable Path authority, @Nullable Path
     arguments.add("--url=" + String.join(",", urls));
     if (authority != null) {
       arguments.add("--ca=" + authority);
+    }
+    if (collection != null) {
+      arguments.add("--collection=" + collection);
     }
     if (keyFile != null) {
       arguments.add("--key-file=" + keyFile);

@@ -21,14 +21,19 @@ import java.util.Set;
 final class BackupTaker implements Client {
   private final Recorder recorder;
   private final Access access;
+  private final Path top;
+
+  /** The folder of its own collection, which is a whole backup by itself. */
   private final Path backup;
+
   private final Path restored;
   private volatile long lastWholeBegan;
 
   BackupTaker(Recorder recorder, Access access, Path dir) {
     this.recorder = recorder;
     this.access = access;
-    backup = dir.resolve("backup");
+    top = dir.resolve("backup");
+    backup = access.isOfAnother() ? top.resolve("collections/" + access.collection()) : top;
     restored = dir.resolve("restored");
   }
 
@@ -39,7 +44,7 @@ final class BackupTaker implements Client {
 
   private void backUp() {
     long start = recorder.now();
-    Access.Exit exit = access.run("backup", backup.toString());
+    Access.Exit exit = access.run("backup", top.toString());
     recorder.add(new Event.Backup(start, recorder.now(), exit.code() == 0, exit.output()));
     if (exit.code() == 0) {
       lastWholeBegan = start;
