@@ -1,5 +1,6 @@
 package io.freshet.search.index;
 
+import java.util.stream.Stream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -64,6 +65,8 @@ final class FilterCache {
   private final Cache<ColumnTest, AtomicInteger> uses =
       Caffeine.newBuilder().maximumSize(4 * MAX_TESTS).executor(Runnable::run).build();
   private final Queue<ColumnTest> wanted = new ArrayBlockingQueue<>(MAX_TESTS);
+
+  private final FilterMisses misses = new FilterMisses();
 
   // The rest is the writer's.
   private final Columns columns;
@@ -139,6 +142,7 @@ final class FilterCache {
     /** By leaf, or null if each doc must be tested. */
     DocBits @Nullable [] docs(ColumnTest test) {
       Place found = known.get(test);
+      misses.note(found == null);
       if (found == null) {
         if (uses.get(test, _ -> new AtomicInteger()).incrementAndGet() % USES_BEFORE_KEEPING == 0
             && !wanted.contains(test)) {
@@ -173,19 +177,37 @@ final class FilterCache {
     return kept.keySet();
   }
 
-  /** Finds some tests' docs in one step, for an index that keeps none and serves nobody yet. */
+  /** Finds some tests' docs in one step. Each has a column, and no other test may be coming. */
   void keepAtOnce(List<ColumnTest> tests, TextIndex text, long nowNanos) {
     List<SegmentView> segments = catchUp(text);
-    List<ColumnTest> chosen = tests.stream().distinct().limit(MAX_TESTS).toList();
-    for (List<ColumnTest> some : Lists.partition(chosen, PassedTests.MOST)) {
-      some.forEach(test -> keep(new Kept(test, nowNanos)));
-      PassedTests passed = new PassedTests(some, columns.items());
-      for (SegmentView segment : segments) {
-        passed.addTo(coming.stream().map(one -> one.in(segment.id())).toList(), segment);
-        fillWords(segment, 0, segment.maxDoc(), text.locations());
+    for (ColumnTest test : tests) {
+      if (!kept.containsKey(test) && makeRoom(nowNanos)) {
+        keep(new Kept(test, nowNanos));
       }
-      publishComing();
     }
+    for (List<Kept> some : Lists.partition(coming, PassedTests.MOST)) {
+      PassedTests passed =
+          new PassedTests(some.stream().map(one -> one.test).toList(), columns.items());
+      for (SegmentView segment : segments) {
+        passed.addTo(some.stream().map(one -> one.in(segment.id())).toList(), segment);
+      }
+    }
+    segments.forEach(segment -> fillWords(segment, 0, segment.maxDoc(), text.locations()));
+    publishComing();
+  }
+
+  /** Takes the wanted tests that have columns, and adds those that are likely to follow. */
+  private List<ColumnTest> takeAllWanted() {
+    List<ColumnTest> asked = wanted.stream().filter(test -> !test.columns().isEmpty()).toList();
+    wanted.removeAll(asked);
+    Stream<ColumnTest> likely =
+        asked.stream()
+            .map(ColumnTest::columns)
+            .distinct()
+            .flatMap(shared -> likelyNext(shared).stream())
+            .filter(test -> !kept.containsKey(test))
+            .limit(Math.clamp(MAX_TESTS / 2 - kept.size() - asked.size(), 0, MOST_TESTS_A_PASS));
+    return Stream.concat(asked.stream(), likely).toList();
   }
 
   /** How many tests it has given to views. */
@@ -283,6 +305,13 @@ final class FilterCache {
       } else if (nowNanos - one.usedNanos > UNUSED_UNTIL_DROPPED.toNanos()) {
         drop(one);
       }
+    }
+    if (misses.wereMany()
+        && coming.isEmpty()
+        && wanted.stream().anyMatch(test -> !test.columns().isEmpty())
+        && misses.takeTurnToHurry(nowNanos)) {
+      keepAtOnce(takeAllWanted(), text, nowNanos);
+      return;
     }
     nextTestNanos = nowNanos + Math.max(nextTestNanos - nowNanos, -MOST_PAUSE_SAVED.toNanos());
     for (int left = Math.clamp(overlayBudget / BUDGET_PER_DOC_OF_A_STEP, 1, MOST_DOCS_A_STEP);

@@ -17,6 +17,9 @@ final class UsedFilters {
   private static final int BELOW = 2;
   private static final int RANGE = 3;
 
+  /** A larger one may name a person, as a telephone number does, and must not reach the disk. */
+  private static final int LARGEST_SINGLE_VALUE = 1000;
+
   private UsedFilters() {}
 
   /** It leaves out the kinds that mean nothing after a restart. */
@@ -28,7 +31,8 @@ final class UsedFilters {
             out.varint(ANY_BIT).string(columns.nameOf(masks)).fixed64(bits).fixed64(0);
         case ColumnTest.Below(Column values, long limit) ->
             out.varint(BELOW).string(columns.nameOf(values)).fixed64(limit).fixed64(0);
-        case ColumnTest.Range(NumberColumn _, long min, long max) ->
+        case ColumnTest.Range(NumberColumn _, long min, long max)
+            when min != max || Math.abs((double) min) <= LARGEST_SINGLE_VALUE ->
             out.varint(RANGE)
                 .string(columns.nameOf(test.columns().getFirst()))
                 .fixed64(min)

@@ -21,6 +21,12 @@ final class FileFetch {
   /** The peer is serving meanwhile. */
   private static final double BYTES_A_SECOND = 64 << 20;
 
+  /** Beside a copy of staging's store, this leaves a fifth of a usual disk for the log's fsyncs. */
+  private static final double BYTES_A_SECOND_WHILE_IT_HAS_TIME = 144 << 20;
+
+  /** A piece that waits for an fsync takes longer than its turn, and the next ones make up for it. */
+  private static final Duration MOST_MADE_UP = Duration.ofMillis(100);
+
   /** Reading, sending and writing then overlap. */
   private static final int PIECES_IN_FLIGHT = 4;
 
@@ -40,6 +46,7 @@ final class FileFetch {
   private final FilesRequest.Builder request = FilesRequest.newBuilder();
   private final Queue<CompletableFuture<FilePiece>> inFlight = new ArrayDeque<>();
   private long bytes;
+  private long dueNanos;
 
   FileFetch(
       Environment env,
@@ -53,6 +60,7 @@ final class FileFetch {
     this.writer = writer;
     this.target = target;
     this.wanted = wanted;
+    dueNanos = loop.nanoTime();
   }
 
   /** Completes with the number of bytes that were sent, once the target has them all. */
@@ -93,13 +101,14 @@ final class FileFetch {
   private void write(FilePiece piece, long beganNanos) {
     int size = piece.getContent().size();
     bytes += size;
-    long due = beganNanos + (long) (size * 1e9 / BYTES_A_SECOND);
+    double pace = piece.getHasTime() ? BYTES_A_SECOND_WHILE_IT_HAS_TIME : BYTES_A_SECOND;
+    dueNanos = Math.max(dueNanos, beganNanos - MOST_MADE_UP.toNanos()) + (long) (size * 1e9 / pace);
     then(
         onWriter(() ->
             target.write(
                 new IndexFiles.Piece(
                     piece.getPath(), piece.getOffset(), piece.getContent().toByteArray()))),
-        _ -> loop.schedule(Duration.ofNanos(Math.max(0, due - loop.nanoTime())), this::takeNext));
+        _ -> loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::takeNext));
   }
 
   private CompletableFuture<FilePiece> call(FilesRequest.Builder next) {

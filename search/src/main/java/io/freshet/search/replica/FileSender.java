@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import io.freshet.runtime.Workers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -26,13 +27,18 @@ final class FileSender {
    */
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
+  /** With more of its cores busy, a faster copy would lengthen the searches that it answers. */
+  private static final double MOST_BUSY_WITH_TIME = 0.75;
+
   private final Loop loop;
+  private final Workers workers;
   private final Executor reader;
   private final Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers;
   private final Map<Long, Transfer> transfers = new HashMap<>();
 
   FileSender(Environment env, Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers) {
     this.loop = env.loop();
+    this.workers = env.workers();
     this.reader = env.workers().serial("index-sender");
     this.offers = offers;
   }
@@ -87,7 +93,7 @@ final class FileSender {
     }
   }
 
-  private static FilePiece read(IndexFiles.Source files, FilesRequest request) {
+  private FilePiece read(IndexFiles.Source files, FilesRequest request) {
     if (request.getPiece() == 0) {
       return FilePiece.newBuilder().setHeldBytes(files.begin()).build();
     }
@@ -97,6 +103,7 @@ final class FileSender {
         : FilePiece.newBuilder()
             .setPath(piece.path())
             .setOffset(piece.offset())
+            .setHasTime(workers.busyShare() <= MOST_BUSY_WITH_TIME)
             .setContent(UnsafeByteOperations.unsafeWrap(piece.bytes()))
             .build();
   }

@@ -30,7 +30,7 @@ class UsedFiltersTest {
     List<ItemFilter> filters = new ArrayList<>();
     for (int i = 0; i < 40; i++) {
       long one = shard.number();
-      long other = shard.number();
+      long other = one ^ (1L << random.nextInt(Long.SIZE));
       filters.add(
           ItemFilter.numberRange(ModelShard.VIEWS, Math.min(one, other), Math.max(one, other)));
     }

@@ -65,6 +65,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
 
   private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofMinutes(2);
+  private static final Duration LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE = Duration.ofSeconds(20);
 
   /**
    * How long a node rehearses, and with what.
@@ -269,7 +270,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   private void rehearseAgain(Plan plan, BooleanSupplier mustEnd) {
     Thread first = rehearsal;
     if (first == null || !first.isAlive()) {
-      long end = System.nanoTime() + LONGEST_BESIDE_A_LOAD.toNanos();
+      Duration longest =
+          plan.hasCache() ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE : LONGEST_BESIDE_A_LOAD;
+      long end = System.nanoTime() + longest.toNanos();
       var _ =
           startRehearsal(() ->
               tryToRehearse(
