@@ -24,7 +24,9 @@ final class FileFetch {
   /** Beside a copy of staging's store, this leaves a fifth of a usual disk for the log's fsyncs. */
   private static final double BYTES_A_SECOND_WHILE_IT_HAS_TIME = 144 << 20;
 
-  /** A piece that waits for an fsync takes longer than its turn, and the next ones make up for it. */
+  /**
+   * A piece that waits for an fsync takes longer than its turn, and the next ones make up for it.
+   */
   private static final Duration MOST_MADE_UP = Duration.ofMillis(100);
 
   /** Reading, sending and writing then overlap. */
@@ -108,7 +110,9 @@ final class FileFetch {
             target.write(
                 new IndexFiles.Piece(
                     piece.getPath(), piece.getOffset(), piece.getContent().toByteArray()))),
-        _ -> loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::takeNext));
+        _ ->
+            loop.schedule(
+                Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::takeNext));
   }
 
   private CompletableFuture<FilePiece> call(FilesRequest.Builder next) {

@@ -1,6 +1,5 @@
 package io.freshet.search.replica;
 
-import io.freshet.runtime.Workers;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,6 +8,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.runtime.Workers;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.replica.wire.FilePiece;
 import io.freshet.search.replica.wire.FilesRequest;
