@@ -304,7 +304,8 @@ public final class BenchCommand implements Subcommand {
     if (remote.startAt != null) {
       Tasks.sleep(Duration.between(Instant.now(), remote.startAt).minus(TIME_TO_CONNECT));
     }
-    double queries = load.queries == Phase.FLAT_OUT ? 0 : load.queries / load.parts;
+    double first = load.queries.getFirst();
+    double queries = first == Phase.FLAT_OUT ? 0 : first / load.parts;
     stage.driver().target().http().openConnections(queries);
     if (remote.startAt != null) {
       Duration wait = Duration.between(Instant.now(), remote.startAt);
@@ -318,7 +319,9 @@ public final class BenchCommand implements Subcommand {
   /** Adds to {@code measured} even if the load gives up. */
   private void measure(
       Driver driver, Phase phase, @Nullable Scenario scenario, List<Measurement> measured) {
-    progress("warming up for %d s, then measuring for %d s".formatted(load.warmUp, load.seconds));
+    progress(
+        "warming up for %d s, then measuring for %d s"
+            .formatted(load.warmUp, phase.length().toSeconds()));
     int earlier = measured.size();
     try {
       Measurement measurement =

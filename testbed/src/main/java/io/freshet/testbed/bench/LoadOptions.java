@@ -8,6 +8,8 @@ import io.freshet.testbed.workload.Mix;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
@@ -15,6 +17,11 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
   /** Quillmarket's peak of 80,000 changes a second, scaled to 50 of its 900 million items. */
   static final double SCALED_PEAK = 4444;
+
+  enum Page {
+    PLAIN,
+    RESULTS
+  }
 
   static final int CONNECTIONS = 12;
   static final int BULK_CONNECTIONS = 6;
@@ -43,9 +50,17 @@ final class LoadOptions {
 
   @Option(
       names = "--queries",
+      split = ",",
       converter = Rate.class,
-      description = "Queries a second (default: 100), or 'max'.")
-  double queries = 100;
+      description = "Queries a second (default: 100), or 'max'. Several are run in turn.")
+  List<Double> queries = List.of(100.0);
+
+  @Option(
+      names = "--page",
+      split = ",",
+      description =
+          "plain (the default), or results for facets and a count. Several are run in turn.")
+  List<Page> pages = List.of(Page.PLAIN);
 
   @Option(
       names = "--fetch-every",
@@ -68,8 +83,9 @@ final class LoadOptions {
 
   @Option(
       names = "--seconds",
-      description = "How long each rate is measured (default: ${DEFAULT-VALUE}).")
-  int seconds = 60;
+      split = ",",
+      description = "How long each rate is measured (default: 60). Several are used in turn.")
+  List<Integer> seconds = List.of(60);
 
   @Option(
       names = "--warm-up",
@@ -123,19 +139,26 @@ final class LoadOptions {
     return bulk || bulkRate != Phase.FLAT_OUT || bulkRows != Driver.UNTIL_TIME_IS_UP;
   }
 
+  /** One for each place in the longest list. A shorter list repeats its last value. */
   List<Phase> phases() {
-    return rates.stream()
-        .map(rate ->
+    int count = Stream.of(rates, queries, pages, seconds).mapToInt(List::size).max().orElseThrow();
+    return IntStream.range(0, count)
+        .mapToObj(place ->
             new Phase(
                 mix,
-                rate,
-                queries,
-                rate == 0 ? 0 : probes,
+                at(rates, place),
+                at(queries, place),
+                at(rates, place) == 0 ? 0 : probes,
                 !noVectors,
                 fetchEvery,
+                at(pages, place) == Page.RESULTS,
                 Duration.ofSeconds(warmUp),
-                Duration.ofSeconds(seconds)))
+                Duration.ofSeconds(at(seconds, place))))
         .toList();
+  }
+
+  private static <T> T at(List<T> values, int place) {
+    return values.get(Math.min(place, values.size() - 1));
   }
 
   static final class Rate implements ITypeConverter<Double> {

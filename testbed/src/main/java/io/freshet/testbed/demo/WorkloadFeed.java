@@ -95,7 +95,15 @@ final class WorkloadFeed implements Feed {
         requireNonNull(driver)
             .run(
                 new Phase(
-                    Mix.QUILLMARKET, changesPerSecond, 0, PROBES, true, 1, Duration.ZERO, time));
+                    Mix.QUILLMARKET,
+                    changesPerSecond,
+                    0,
+                    PROBES,
+                    true,
+                    1,
+                    false,
+                    Duration.ZERO,
+                    time));
     Measurement.Times freshness = phase.freshness();
     return "%,.0f live changes a second".formatted(phase.perSecond(Measurement.CHANGES))
         + (freshness == null

@@ -50,9 +50,7 @@ record Flood(Plan plan, Phase phase, Window window, Http http) {
     Search search =
         new QueryStream(plan.seed(), phase.vectors())
             .at(-1 - (long) number * plan.parts() - plan.part());
-    return JsonMapper.shared()
-        .writeValueAsBytes(
-            FreshetTarget.bodyOf(number % phase.fetchEvery() == 0 ? search : search.forIdsOnly()));
+    return JsonMapper.shared().writeValueAsBytes(FreshetTarget.bodyOf(phase.shape(search, number)));
   }
 
   private void send(Http client, int node, Semaphore connections, byte[] body) {

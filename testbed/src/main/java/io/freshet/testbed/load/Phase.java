@@ -2,6 +2,7 @@ package io.freshet.testbed.load;
 
 import io.freshet.model.InvalidInputException;
 import io.freshet.testbed.workload.Mix;
+import io.freshet.testbed.workload.Search;
 import java.time.Duration;
 
 /**
@@ -10,6 +11,7 @@ import java.time.Duration;
  * @param probes for each source
  * @param vectors whether a tenth of the queries are vector queries
  * @param fetchEvery one query in so many fetches its hits, and the others ask for ids only
+ * @param counts whether queries ask for facets and a count, as a results page does
  */
 public record Phase(
     Mix mix,
@@ -18,6 +20,7 @@ public record Phase(
     double probes,
     boolean vectors,
     int fetchEvery,
+    boolean counts,
     Duration warmUp,
     Duration length) {
   /**
@@ -42,14 +45,21 @@ public record Phase(
 
   /** Live changes and their probes, and no queries. */
   public static Phase of(Mix mix, double changes, Duration warmUp, Duration length) {
-    return new Phase(mix, changes, 0, changes == 0 ? 0 : DEFAULT_PROBES, false, 1, warmUp, length);
+    return new Phase(
+        mix, changes, 0, changes == 0 ? 0 : DEFAULT_PROBES, false, 1, false, warmUp, length);
+  }
+
+  /** The query as this phase asks it, if it is the given one in a row. */
+  Search shape(Search search, long number) {
+    Search counted = counts ? search.withCounts() : search;
+    return number % fetchEvery == 0 ? counted : counted.forIdsOnly();
   }
 
   public Phase withQueries(double rate) {
-    return new Phase(mix, changes, rate, probes, vectors, fetchEvery, warmUp, length);
+    return new Phase(mix, changes, rate, probes, vectors, fetchEvery, counts, warmUp, length);
   }
 
   public Phase withProbes(double rate) {
-    return new Phase(mix, changes, queries, rate, vectors, fetchEvery, warmUp, length);
+    return new Phase(mix, changes, queries, rate, vectors, fetchEvery, counts, warmUp, length);
   }
 }

@@ -45,6 +45,7 @@ public final class Rehearsal {
               Phase.DEFAULT_PROBES,
               true,
               1,
+              false,
               Duration.ZERO,
               length);
       return driver.run(

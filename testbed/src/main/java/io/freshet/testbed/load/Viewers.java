@@ -73,9 +73,8 @@ record Viewers(
         boolean check = due >= nextCheck;
         nextCheck = check ? due + 1_000_000_000 / CHECKS_A_SECOND : nextCheck;
         long number = issued.getAndIncrement() * plan.parts() + plan.part();
-        boolean fetches = count % phase.fetchEvery() == 0;
-        open.start(
-            () -> ask(fetches ? stream.at(number) : stream.at(number).forIdsOnly(), due, check));
+        long inARow = count;
+        open.start(() -> ask(phase.shape(stream.at(number), inARow), due, check));
       }
     }
   }
@@ -97,6 +96,9 @@ record Viewers(
       Collection<Served> hits = reads.check(target.hits(reply), began).values();
       window.count(Measurement.CHECKED_QUERIES, 1);
       window.count(Measurement.CHECKED_HITS, hits.size());
+      if (search.counts()) {
+        checkCounts(search, reply.json(), hits.size());
+      }
       for (Served hit : hits) {
         findings.require(
             Check.HITS_MATCH_THEIR_QUERY,
@@ -104,6 +106,19 @@ record Viewers(
             () -> hit + " is no answer to " + search.toJson());
       }
     }
+  }
+
+  /** Every match has a duration, so that facet's ranges add up to the count. */
+  private void checkCounts(Search search, JsonNode page, int hits) {
+    long total = page.path("total").asLong(-1);
+    JsonNode ranges = page.at("/facets/catalog.duration/buckets");
+    long inRanges = ranges.valueStream().mapToLong(range -> range.path("count").asLong()).sum();
+    findings.require(
+        Check.HITS_MATCH_THEIR_QUERY,
+        total == inRanges && hits == Math.min(total, Search.PAGE),
+        () ->
+            "%s has %d hits, a total of %d and the ranges %s"
+                .formatted(search.toJson(), hits, total, ranges));
   }
 
   private boolean passesFilters(Served hit, Search search) {

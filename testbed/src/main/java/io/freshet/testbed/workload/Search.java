@@ -13,6 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param longestSeconds the longest duration wanted, if there is a limit
  * @param sorted by views, in place of relevance boosted by quality
  * @param fetches whether it asks for its hits' catalog group, and not only for their ids
+ * @param counts whether it also asks for the number of matches, and for facets of tags and duration
  */
 public record Search(
     List<String> words,
@@ -20,11 +21,27 @@ public record Search(
     String category,
     @Nullable Integer longestSeconds,
     boolean sorted,
-    boolean fetches) {
+    boolean fetches,
+    boolean counts) {
   public static final int PAGE = 10;
 
+  public Search(
+      List<String> words,
+      float @Nullable [] vector,
+      String category,
+      @Nullable Integer longestSeconds,
+      boolean sorted,
+      boolean fetches) {
+    this(words, vector, category, longestSeconds, sorted, fetches, false);
+  }
+
+  /** As a results page asks for it. A vector query has no matches to count. */
+  public Search withCounts() {
+    return new Search(words, vector, category, longestSeconds, sorted, fetches, vector == null);
+  }
+
   public Search forIdsOnly() {
-    return new Search(words, vector, category, longestSeconds, sorted, false);
+    return new Search(words, vector, category, longestSeconds, sorted, false, counts);
   }
 
   /** Whether an item passes the filters. */
@@ -49,6 +66,11 @@ public record Search(
       return body;
     }
     body.put("q", String.join(" ", words));
+    if (counts) {
+      ObjectNode facets = body.put("count", true).putObject("facets");
+      facets.putObject("tags.tags");
+      facets.putObject("catalog.duration").putArray("edges").add(240).add(1200);
+    }
     if (sorted) {
       body.putArray("sort").add("engagement.views:desc");
     } else {
