@@ -10,13 +10,15 @@ import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuorumCutsTest {
   private final World world = new World(1);
 
-  @Test
-  void readThatBeginsUnderAnOldMapDoesNotGoBackInANewShard() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readThatBeginsUnderAnOldMapDoesNotGoBackInANewShard(boolean atOnce) {
     Epoch.Builder first = Epoch.newBuilder().setNumber(1).addFloor(5);
     for (String keeper : List.of("k1", "k2", "k3")) {
       first
@@ -38,7 +40,7 @@ class QuorumCutsTest {
     world.network().block(new NodeId("late"), new NodeId("k1"));
     assertThat(world.await(informed.release(1, 20))).isEqualTo(20);
 
-    CompletableFuture<Cut> read = late.read();
+    CompletableFuture<Cut> read = atOnce ? late.readAtOnce() : late.read();
     world.runFor(Duration.ofMillis(10));
     late.follow(List.of(afterSplit));
 

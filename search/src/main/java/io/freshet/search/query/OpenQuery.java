@@ -142,6 +142,11 @@ final class OpenQuery<T> {
     return (int) TimeUnit.NANOSECONDS.toMicros(nanosUntilAttempt);
   }
 
+  /** For calls that go on with what a hub has done at its own cut. */
+  Attempt attemptAt(ClusterMap map, Cut cut) {
+    return new Attempt(map, cut, deadlineNanos, failedAttempts, calls);
+  }
+
   Duration remaining() {
     return Duration.ofNanos(deadlineNanos - loop.nanoTime());
   }

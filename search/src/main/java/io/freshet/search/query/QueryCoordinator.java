@@ -105,6 +105,7 @@ public final class QueryCoordinator {
   private final SearchAdmission hubAdmission;
 
   private final Hub hub;
+  private final OwnFetches ownFetches;
   private final AtomicInteger open = new AtomicInteger();
   private long stuckUntilNanos;
 
@@ -147,6 +148,7 @@ public final class QueryCoordinator {
     this.rankings = new RankingChanges(environment, cluster, metadata);
     this.means =
         new SearchRun.Means(replicas, leases, times, new LongReranks(environment), rankings);
+    this.ownFetches = new OwnFetches(environment, replicas, times);
     this.batches = new SearchBatches(replicas, leases, reads);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
@@ -160,16 +162,20 @@ public final class QueryCoordinator {
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
     environment.rpc().serve(Hub.SEARCH, (_, search) -> receive(search));
     QueryRelay.serve(environment, cluster, replicas);
-    loop.repeat(Duration.ofSeconds(1), this::keepInTouchWithHubs);
+    loop.repeat(Duration.ofSeconds(1), this::keepInTouch);
   }
 
-  private void keepInTouchWithHubs() {
+  private void keepInTouch() {
     ClusterMap map = cluster.map();
-    if (map != null
-        && map.configuration() != null
-        && map.isReady(self)
-        && replicas.isWide(map)
-        && Hubs.areMany(map)) {
+    if (map == null
+        || map.configuration() == null
+        || !map.isReady(self)
+        || !replicas.isWide(map)
+        || !Hubs.isGateway(map, self)) {
+      return;
+    }
+    ownFetches.keepInTouch(map);
+    if (Hubs.areMany(map)) {
       hub.keepInTouch(map);
     }
   }
@@ -424,21 +430,48 @@ public final class QueryCoordinator {
       return completedFuture(true);
     }
     query.handOver();
+    return handOver(request, kind, query, memory, ownFetches.suit(request, map))
+        .thenCompose(page -> {
+          if (page.isEmpty()) {
+            query.runAsOwnHub(hubAdmission.admit(kind));
+            return awaitTurn(query.hubTicket(), query, List::of);
+          }
+          memory.holdForReply(page.get().getSerializedSize());
+          query.result().complete(new Answer(request, page.get()));
+          return completedFuture(true);
+        });
+  }
+
+  /**
+   * The whole page; empty if this gateway must run the search.
+   *
+   * @param fetchesHere whether the hub only ranks. If the fetch fails, a hub does it all again
+   */
+  private CompletableFuture<Optional<Page>> handOver(
+      SearchRequest request,
+      int kind,
+      OpenQuery<Answer> query,
+      Reservation memory,
+      boolean fetchesHere) {
+    ClusterMap map = requireNonNull(cluster.map());
+    HandedSearch search = HandedSearches.write(request, kind, query.remaining());
     CompletableFuture<Optional<Page>> offer =
-        hub.offer(map, HandedSearches.write(request, kind, query.remaining()));
+        hub.offer(map, fetchesHere ? search.toBuilder().clearFetch().build() : search);
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
     return offer.thenCompose(page -> {
-      if (page.isEmpty()) {
-        query.runAsOwnHub(hubAdmission.admit(kind));
-        return awaitTurn(query.hubTicket(), query, List::of);
-      }
-      if (page.get().getDeclined() == Page.Declined.BUSY) {
+      if (page.isPresent() && page.get().getDeclined() == Page.Declined.BUSY) {
         query.turnDown();
         throw SearchAdmission.overloaded();
       }
-      memory.holdForReply(page.get().getSerializedSize());
-      query.result().complete(new Answer(request, page.get()));
-      return completedFuture(true);
+      if (page.isEmpty() || !fetchesHere) {
+        return completedFuture(page);
+      }
+      return ownFetches
+          .complete(page.get(), request, map, query, memory)
+          .thenCompose(whole ->
+              whole.isPresent() || query.result().isDone()
+                  ? completedFuture(whole)
+                  : handOver(request, kind, query, memory, false));
     });
   }
 
@@ -480,6 +513,9 @@ public final class QueryCoordinator {
     Ticket ticket;
     try {
       ticket = hubAdmission.admit(handed.getKind());
+      if (handed.getMayMiss() && ticket.meetsABacklog()) {
+        return completedFuture(HandedSearches.declined(Page.Declined.MISSED));
+      }
       request.heldIn(memory);
     } catch (OverloadedException _) {
       return completedFuture(HandedSearches.declined(Page.Declined.BUSY));

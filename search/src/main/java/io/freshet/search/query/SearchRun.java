@@ -127,7 +127,8 @@ final class SearchRun {
                     : deepen(first, new BitSet(), search.getDepth()));
     return times
         .time(Step.RANK, ranked.thenCompose(this::withEnoughBuckets))
-        .thenCompose(all -> times.time(Step.FETCH, fetchPage(all)))
+        .thenCompose(all ->
+            request.fetch() == null ? fetchPage(all) : times.time(Step.FETCH, fetchPage(all)))
         .whenComplete((_, _) -> lease.end());
   }
 

@@ -292,6 +292,22 @@ final class TestCluster implements AutoCloseable, ClusterView {
     return message.body() instanceof QueryRequest request && request.getShardsCount() == 0;
   }
 
+  /** Gives each shard so many nodes of its own, from the first on. Call it before any record. */
+  void placeEachShardOn(int copies) {
+    List<Placement> placements = new ArrayList<>();
+    for (Placement at : map.shards()) {
+      List<NodeId> holders =
+          nodes.subList(copies * at.shard(), copies * (at.shard() + 1)).stream()
+              .map(node -> node.process.id())
+              .toList();
+      int firstHash = (int) ((1L << 32) / map.shards().size() * at.shard());
+      placements.add(new Placement(at.shard(), firstHash, holders, holders, holders));
+    }
+    map =
+        new ClusterMap(
+            map.version() + 1, "test", map.nodes(), placements, CONFIGURATION, new TreeMap<>());
+  }
+
   /** Takes the gateway's role from the search nodes, so that {@link #gateway} is its own hub. */
   void keepOneGateway() {
     SortedMap<NodeId, NodeInfo> members = new TreeMap<>(map.nodes());

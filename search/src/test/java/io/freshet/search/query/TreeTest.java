@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.ItemRecord;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.simulation.Network;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -98,6 +100,78 @@ class TreeTest {
         .filteredOn(message -> message.from().equals(cluster.gateway().process.id()))
         .hasSize(2 * RELAYS)
         .allMatch(message -> message.header().name().equals(Scatter.RELAY.name()));
+  }
+
+  @Test
+  void aGatewayThatKnowsTheReplicasFetchesFromThemAndGetsTheSamePages() {
+    List<ObjectNode> requests =
+        IntStream.range(0, 100).mapToObj(i -> random.request().put("limit", 1 + i % 12)).toList();
+    List<JsonNode> throughRelays = together(requests);
+    assertThat(sent).anyMatch(TreeTest::isARelayedFetch);
+    cluster.world.runFor(Duration.ofSeconds(6));
+    sent.clear();
+
+    assertThat(together(requests)).isEqualTo(throughRelays);
+    assertThat(sent).noneMatch(TreeTest::isARelayedFetch);
+  }
+
+  @Test
+  void aGatewayThatComesTooLateForAViewHasTheSearchRunAgainAtALaterCut() {
+    cluster.world.runFor(Duration.ofSeconds(6));
+    cluster.commit(
+        List.of(
+            cluster.record("top", Map.of("counts.rank", Long.MAX_VALUE, "catalog.title", "old"))));
+    ItemRecord renamed =
+        cluster.record("top", Map.of("counts.rank", Long.MAX_VALUE, "catalog.title", "new"));
+    int shard = cluster.map().shardOf(renamed.id());
+    boolean[] moved = {false};
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          if (!moved[0] && message.body() instanceof QueryRequest call && call.hasFetch()) {
+            moved[0] = true;
+            cluster.world.schedule(
+                Duration.ZERO,
+                () -> {
+                  long now = cluster.commit(List.of(renamed)).sequence(shard);
+                  cluster.nodes.get(shard).dropViews(shard, at -> at < now);
+                });
+          }
+        });
+
+    JsonNode page = cluster.search("{'sort':['counts.rank:desc'],'limit':1}");
+
+    assertThat(moved[0]).isTrue();
+    assertThat(page.findValuesAsString("title")).containsExactly("new");
+  }
+
+  @Test
+  void aRelayThatStallsIsHedgedLongBeforeItCountsAsLost() {
+    cluster.world.runFor(Duration.ofSeconds(6));
+    boolean[] struck = {false};
+    // Its shard has no other copy, so only its work as a relay is lost.
+    cluster
+        .world
+        .network()
+        .drop(message -> {
+          boolean strikes = !struck[0] && message.header().name().equals(Scatter.RELAY.name());
+          struck[0] |= strikes;
+          return strikes;
+        });
+    Duration began = cluster.world.now();
+
+    JsonNode page = cluster.search("{'sort':['counts.rank:desc'],'count':true}");
+
+    assertThat(struck[0]).isTrue();
+    assertThat(cluster.world.now().minus(began)).isLessThan(Duration.ofMillis(30));
+    assertThat(page).isEqualTo(cluster.search("{'sort':['counts.rank:desc'],'count':true}"));
+  }
+
+  private static boolean isARelayedFetch(Network.Message message) {
+    return message.header().name().equals(Scatter.RELAY.name())
+        && message.body() instanceof QueryRequest call
+        && (call.hasFetch() || call.hasFetchBatch());
   }
 
   private static float[] vector(Random dice) {

@@ -17,8 +17,8 @@ final class BusyHostsScript {
   /** Ten times a real one, so that fewer changes have to be simulated. */
   private static final Duration INDEXING = Duration.ofMillis(2);
 
-  private static final double FIRST_SEARCHES = 20;
-  private static final Duration SETTLING = Duration.ofSeconds(8);
+  private static final double FIRST_SEARCHES = 10;
+  private static final Duration SETTLING_A_NODE = Duration.ofMillis(60);
   private static final Duration WARM_UP = Duration.ofSeconds(2);
   private static final int SECONDS = 3;
 
@@ -40,9 +40,9 @@ final class BusyHostsScript {
     figures = new SearchFigures(simulation);
     hosts.beginStalls();
     simulation.viewers.shuffle();
-    // The gateways connect to their hubs meanwhile.
+    // The gateways connect to the hubs and the replicas meanwhile.
     simulation.viewers.searchAt(FIRST_SEARCHES);
-    world.runFor(SETTLING);
+    world.runFor(SETTLING_A_NODE.multipliedBy(cluster.machines().size()));
     cluster.setRankingCost(RANKING);
     cluster.setIndexCost(INDEXING);
     sources = new Sources(world, cluster, _ -> {});

@@ -120,6 +120,13 @@ public final class SearchAdmission {
       return turn;
     }
 
+    /** Whether it would stand behind others, though there is no overload. Ask before its turn. */
+    public boolean meetsABacklog() {
+      synchronized (SearchAdmission.this) {
+        return kind.firstWanted() != null && !kind.isOverloaded(loop.nanoTime());
+      }
+    }
+
     /** Whether searches of its kind have lately cost little. */
     public boolean isBrief() {
       return isBrief;

@@ -54,6 +54,12 @@ public final class Hub {
    */
   private static final double ORDINARY_SPREAD = 1.5;
 
+  /**
+   * So much passes a slow hub's searches to the next hub, and no further. When a fault slows all
+   * hubs, one whose last report was good would otherwise get the searches of many.
+   */
+  private static final long MOST_HANDICAP_NANOS = Timetable.SLOT_NANOS * 3 / 2;
+
   private static final int HUBS_ASKED_A_SECOND = 3;
 
   /** With so many searches a second, a gateway has enough for batches of its own. */
@@ -62,7 +68,7 @@ public final class Hub {
   private final Environment environment;
   private final Loop loop;
   private final HubOrder order;
-  private final Counter missed;
+  private final Counter misses;
   private final UnaryOperator<CompletableFuture<Page>> timed;
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
@@ -78,7 +84,7 @@ public final class Hub {
       Consumer<Set<NodeId>> hubsInUse,
       UnaryOperator<CompletableFuture<Page>> timed) {
     this.timed = timed;
-    this.missed = environment.meters().counter("freshet.query.hub.missed");
+    this.misses = environment.meters().counter("freshet.query.hub.missed");
     this.environment = environment;
     this.loop = environment.loop();
     this.order = new HubOrder(loop, environment.self(), hubsInUse);
@@ -133,7 +139,7 @@ public final class Hub {
     private final List<NodeId> choices;
     private final long beganNanos = loop.nanoTime();
     private final List<NodeId> tried = new ArrayList<>(1);
-    private int misses;
+    private final List<NodeId> missed = new ArrayList<>(0);
 
     Offer(HandedSearch search, int shards, List<NodeId> choices) {
       this.shards = shards;
@@ -164,7 +170,7 @@ public final class Hub {
               // help.
               .setPersist(!tried.isEmpty())
               .setMayMiss(
-                  misses < MOST_MISSES
+                  missed.size() < MOST_MISSES
                       && departures.areKnown(now)
                       && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
               .build();
@@ -181,9 +187,8 @@ public final class Hub {
       switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
         case NO, BUSY -> page.complete(Optional.ofNullable(answer));
         case MISSED -> {
-          misses++;
-          missed.increment();
-          tried.removeLast();
+          misses.increment();
+          missed.add(tried.removeLast());
           tryNext();
         }
         case STUCK ->
@@ -208,7 +213,8 @@ public final class Hub {
         }
       }
       List<NodeId> fit = new ArrayList<>(up);
-      fit.removeIf(hub -> link(hub).isAvoided() || doubtfulZones.contains(zones.get(hub)));
+      fit.removeIf(hub ->
+          link(hub).isAvoided() || missed.contains(hub) || doubtfulZones.contains(zones.get(hub)));
       return fit.isEmpty() ? Iterables.getFirst(up, null) : soonest(fit);
     }
   }
@@ -229,7 +235,9 @@ public final class Hub {
         Comparator.comparingLong(hub -> {
           Departures departures = link(hub).departures();
           return departures.waitNanos(now)
-              + (usual == 0 ? 0 : Math.max(0, departures.runNanos() - usual));
+              + (usual == 0
+                  ? 0
+                  : Math.clamp(departures.runNanos() - usual, 0, MOST_HANDICAP_NANOS));
         }));
   }
 

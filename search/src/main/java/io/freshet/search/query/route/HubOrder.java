@@ -43,9 +43,6 @@ final class HubOrder {
   private List<NodeId> hubs = List.of();
   private Set<NodeId> inUse = Set.of();
 
-  /** All hubs by the newest map, in the order of their turns. */
-  private List<NodeId> turns = List.of();
-
   private final Timetable timetable;
   private Loop.@Nullable Timer move;
   private long moveNanos;
@@ -77,7 +74,6 @@ final class HubOrder {
       return false;
     }
     mapVersion = map.version();
-    turns = Hubs.of(map);
     planned = plan(map);
     // The first few hubs of a starting cluster could not bear all searches, nor could the last few.
     if (settled.size() < planned.size() || 2 * staying(map).size() < planned.size()) {
@@ -121,8 +117,9 @@ final class HubOrder {
     inUse = Set.copyOf(staying);
     hubsInUse.accept(inUse);
     // A hub that the map has dropped keeps its turn, since other gateways move later than it does.
-    if (turns.contains(self)) {
-      timetable.takeSeat(turns.indexOf(self), turns.size());
+    List<NodeId> peers = staying.contains(self) ? staying : planned;
+    if (peers.contains(self)) {
+      timetable.takeSeat(Hubs.inOrderOfTurns(peers).indexOf(self), peers.size());
     }
     hubs = Stream.concat(staying.stream(), planned.stream()).distinct().toList();
   }
@@ -143,7 +140,7 @@ final class HubOrder {
             .map(NodeInfo::id)
             .toList();
     int seat = Math.max(0, seats.indexOf(self));
-    List<NodeId> left = new ArrayList<>(turns);
+    List<NodeId> left = new ArrayList<>(Hubs.of(map));
     List<NodeId> ordered = new ArrayList<>();
     if (left.remove(self)) {
       ordered.add(self);

@@ -54,7 +54,7 @@ public final class Hubs {
     Predicate<NodeInfo> canServe =
         fit.stream().anyMatch(NodeInfo::isReady) ? NodeInfo::isReady : NodeInfo::alive;
     fit.removeIf(canServe.negate());
-    fit.sort(Comparator.comparingInt(Hubs::lot));
+    fit.sort(Comparator.comparingInt(node -> lot(node.id())));
 
     // Hubs are spared the ranking, as slow machines are, and a shard can spare only one copy.
     BitSet spared = new BitSet();
@@ -89,17 +89,27 @@ public final class Hubs {
     return hubs;
   }
 
-  /** Whether a gateway has more of them than it could connect to on its first searches. */
+  /** Whether a gateway has more hubs than it could connect to on its first searches. */
   public static boolean areMany(ClusterMap map) {
     return map.isSince07() && gateways(map).size() / LEAST_GATEWAYS_A_HUB > 4 * FEWEST;
+  }
+
+  public static boolean isGateway(ClusterMap map, NodeId id) {
+    NodeInfo node = map.nodes().get(id);
+    return node != null && node.roles().contains(Role.GATEWAY);
   }
 
   public static List<NodeInfo> gateways(ClusterMap map) {
     return map.nodes().values().stream().filter(at -> at.roles().contains(Role.GATEWAY)).toList();
   }
 
+  /** The same on every node, whatever order it has them in. */
+  static List<NodeId> inOrderOfTurns(List<NodeId> hubs) {
+    return hubs.stream().sorted(Comparator.comparingInt(Hubs::lot)).toList();
+  }
+
   /** Spreads hubs over zones and racks, which addresses tend to follow. */
-  private static int lot(NodeInfo node) {
-    return Hashing.murmur3_32_fixed().hashUnencodedChars(node.id().address() + " as hub").asInt();
+  private static int lot(NodeId node) {
+    return Hashing.murmur3_32_fixed().hashUnencodedChars(node.address() + " as hub").asInt();
   }
 }

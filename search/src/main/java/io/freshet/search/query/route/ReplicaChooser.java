@@ -55,6 +55,12 @@ public final class ReplicaChooser {
 
   private static final int LEAST_WIDE_CALLS = 4;
 
+  /** Up to here, making every call costs a hub less time than two more hops take. */
+  private static final int MOST_DIRECT_CALLS = 40;
+
+  /** Each may take a handshake, so a node that has just started should not make many at once. */
+  private static final int MOST_GREETINGS_AT_ONCE = 16;
+
   /**
    * Whatever delays a hub delays every step of its searches, so it ranks only if others are slow.
    */
@@ -243,6 +249,40 @@ public final class ReplicaChooser {
   /** Whether it takes less than its part of its shard's ranking. */
   private boolean isWeak(NodeInfo copy) {
     return !copy.isReady() || copy.slow() || hubs.contains(copy.id());
+  }
+
+  /** Whether a search of every shard takes so many calls that relays should make them. */
+  public boolean needsRelays(ClusterMap map) {
+    return width(map) > MOST_DIRECT_CALLS;
+  }
+
+  /**
+   * Asks a few of the replicas that have not been heard from for long how they are, the first copy
+   * of every shard before any second one.
+   *
+   * @return whether every shard has a replica that has been heard from
+   */
+  public boolean keepInTouch(ClusterMap map) {
+    long now = loop().nanoTime();
+    int asked = 0;
+    BitSet known = new BitSet();
+    int copies = map.shards().stream().mapToInt(at -> at.search().size()).max().orElse(0);
+    for (int copy = 0; copy < copies; copy++) {
+      for (int step = 0; step < map.shards().size(); step++) {
+        // Each gateway begins at a place of its own, so that no node is asked by all at once.
+        Placement at = map.placement(Math.floorMod(seat() + step, map.shards().size()));
+        if (copy < at.search().size()) {
+          NodeId id = at.search().get(Math.floorMod(seat() + copy, at.search().size()));
+          if (node(id).hasToldLateness(now)) {
+            known.set(at.shard());
+          }
+          if (asked < MOST_GREETINGS_AT_ONCE && map.isReady(id) && node(id).greetIfDue(now)) {
+            asked++;
+          }
+        }
+      }
+    }
+    return known.cardinality() == map.shards().size();
   }
 
   /** Keeps up what is known of the replicas of shards that this node asks for whole searches. */

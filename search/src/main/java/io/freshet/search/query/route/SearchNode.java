@@ -254,6 +254,18 @@ final class SearchNode {
     }
   }
 
+  /**
+   * As {@link #survey}, but only so often that the connection stays open. Says whether it asked.
+   */
+  boolean greetIfDue(long now) {
+    boolean due = now - askAgainNanos >= 0 && !hasToldLateness(now + LATENESS_LASTS_NANOS / 4);
+    if (due) {
+      askAgainNanos = now + SURVEY_PERIOD_NANOS;
+      probe(REVIVAL_TIMEOUT);
+    }
+    return due;
+  }
+
   private void toldLateness(QueryReply reply) {
     latenessNanos = 1e3 * reply.getLatenessMicros();
     latenessEndsNanos = heardNanos + LATENESS_LASTS_NANOS;

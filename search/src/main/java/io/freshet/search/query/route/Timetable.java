@@ -19,7 +19,7 @@ public final class Timetable {
   public static final Duration LONGEST_WAIT = Duration.ofMillis(25);
 
   /** Halving it saves a search 1 ms of waiting, and doubles the packets of the whole cluster. */
-  private static final long SLOT_NANOS = Duration.ofMillis(4).toNanos();
+  static final long SLOT_NANOS = Duration.ofMillis(4).toNanos();
 
   /** The time of day is read in milliseconds, so a smaller difference is no change of it. */
   private static final long CLOCK_NOISE_NANOS = Duration.ofMillis(2).toNanos();
