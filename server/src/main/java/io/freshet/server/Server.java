@@ -33,6 +33,7 @@ import io.freshet.server.routes.status.RollCall;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.NodeCredentials;
 import io.freshet.server.warm.AheadOfTimeCache;
+import io.freshet.server.warm.Served;
 import io.freshet.server.warm.Warming;
 import io.freshet.sources.Sources;
 import io.micrometer.core.instrument.Gauge;
@@ -53,6 +54,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +154,7 @@ public final class Server implements AutoCloseable {
         adminDigest == null
             ? null
             : new Keys(environment, node.control().view(), backend.metadata(), adminDigest);
-    Warming warmUp = own(new Warming(backend, node::loading));
+    Warming warmUp = own(new Warming(() -> served(node, backends)));
     warmUp.practiseUnless(node::isSearched);
     List<Route> routes = Api.routes(backends, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);
@@ -177,6 +179,14 @@ public final class Server implements AutoCloseable {
     ShardIndexes own = first.on(collection.environment().disk());
     NodeSizes.serve(collection.environment(), collection.collection(), data, own);
     return own;
+  }
+
+  private static List<Served> served(Node node, Backends backends) {
+    return node.collections().stream()
+        .flatMap(each ->
+            Stream.ofNullable(backends.find(each.id().name()))
+                .map(backend -> new Served(backend, each::loading)))
+        .toList();
   }
 
   /** Runs on the loop, for each collection other than {@code default}. */

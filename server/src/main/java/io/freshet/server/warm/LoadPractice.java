@@ -36,8 +36,10 @@ final class LoadPractice {
   /** The heap that must be free, since a load may leave a rehearsal none. */
   private static final long ROOM_TO_REHEARSE = 768 << 20;
 
-  private final Backend backend;
-  private final Supplier<Loading> loading;
+  private final Supplier<Served> largest;
+  private Backend backend;
+  private Supplier<Loading> loading;
+
   private final BooleanSupplier isSearched;
   private final Consumer<BooleanSupplier> rehearse;
   private boolean needsRehearsal = true;
@@ -47,20 +49,25 @@ final class LoadPractice {
    * @param rehearse starts a rehearsal, and is told when that must end
    */
   LoadPractice(
-      Backend backend,
-      Supplier<Loading> loading,
-      BooleanSupplier isSearched,
-      Consumer<BooleanSupplier> rehearse) {
+      Supplier<Served> largest, BooleanSupplier isSearched, Consumer<BooleanSupplier> rehearse) {
     this.rehearse = rehearse;
     this.isSearched = isSearched;
-    this.loading = loading;
-    this.backend = backend;
+    this.largest = largest;
+    follow();
+  }
+
+  /** A collection may be made, or become the largest, at any time. */
+  private void follow() {
+    Served now = largest.get();
+    backend = now.backend();
+    loading = now.loading();
   }
 
   void run() throws InterruptedException {
     LoadWatch load = new LoadWatch();
     boolean isIdle = false;
     for (int searches = 0; searches < SEARCHES; ) {
+      follow();
       Optional<Integer> shard = ownShard();
       placedShards()
           .findFirst()

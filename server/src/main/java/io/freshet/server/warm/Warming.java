@@ -86,7 +86,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   private final Backend backend;
-  private final Supplier<Loading> loading;
+  private final Supplier<List<Served>> collections;
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
   private final RateLimiter whileWarming = RateLimiter.create(REQUESTS_A_SECOND_WHILE_WARMING);
@@ -97,9 +97,21 @@ public final class Warming implements WarmUp, AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
 
+  /** For a node with one collection. */
   public Warming(Backend backend, Supplier<Loading> loading) {
-    this.loading = loading;
-    this.backend = backend;
+    this(() -> List.of(new Served(backend, loading)));
+  }
+
+  /**
+   * @param collections gives {@code default} first
+   */
+  public Warming(Supplier<List<Served>> collections) {
+    this.collections = collections;
+    backend = collections.get().getFirst().backend();
+  }
+
+  private Served largest() {
+    return Served.largest(collections.get());
   }
 
   /**
@@ -171,7 +183,9 @@ public final class Warming implements WarmUp, AutoCloseable {
     try {
       removeLeftovers(plan);
       whole =
-          plan.longest().isPositive() ? warmUp(plan, enter) : new Connecting(backend).awaitAll();
+          plan.longest().isPositive()
+              ? warmUp(plan, enter)
+              : new Connecting(largest().backend()).awaitAll();
     } finally {
       enter.accept(Warmth.READY);
     }
@@ -185,7 +199,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** Says whether the whole cluster answered. */
   private boolean warmUp(Plan plan, Consumer<Warmth> enter) throws InterruptedException {
-    Connecting connecting = new Connecting(backend);
+    Connecting connecting = new Connecting(largest().backend());
     connecting.awaitStaging();
     AtomicBoolean timeIsUp = new AtomicBoolean();
     Supplier<Thread> once =
@@ -217,7 +231,9 @@ public final class Warming implements WarmUp, AutoCloseable {
   /** It gives up once clients have been let in, since no other gateway is ready for them. */
   private void awaitCopies(Predicate<Loading> done) throws InterruptedException {
     long deadline = System.nanoTime() + WAIT_FOR_COPIES.toNanos();
-    while (!done.test(loading.get()) && !open && System.nanoTime() - deadline < 0) {
+    while (!collections.get().stream().allMatch(each -> done.test(each.loading().get()))
+        && !open
+        && System.nanoTime() - deadline < 0) {
       Thread.sleep(LOOK_PERIOD);
     }
   }
@@ -234,10 +250,10 @@ public final class Warming implements WarmUp, AutoCloseable {
     try {
       var _ =
           beside.submit(() -> {
-            new LoadPractice(backend, loading, isSearched, ends -> rehearseAgain(plan, ends)).run();
+            new LoadPractice(this::largest, isSearched, ends -> rehearseAgain(plan, ends)).run();
             return true;
           });
-      new WordTableKeeper(backend).run();
+      WordTableKeeper.keepAll(collections);
     } finally {
       beside.shutdownNow();
     }
@@ -277,7 +293,7 @@ public final class Warming implements WarmUp, AutoCloseable {
           startRehearsal(() ->
               tryToRehearse(
                   plan,
-                  () -> new Sample(backend.configuration(), List.of()),
+                  () -> new Sample(largest().backend().configuration(), List.of()),
                   Rehearsal.Pace.BESIDE_A_LOAD,
                   () -> mustEnd.getAsBoolean() || System.nanoTime() - end > 0));
     }
@@ -298,8 +314,9 @@ public final class Warming implements WarmUp, AutoCloseable {
       if (backend.environment().disk().freeBytes() < LEAST_FREE_BYTES) {
         throw new IOException("the disk has too little room");
       }
+      Served largest = largest();
       Rehearsal.Tally tally =
-          new Rehearsal(sample.get(), backend, loading, pace)
+          new Rehearsal(sample.get(), largest.backend(), largest.loading(), pace)
               .run(plan.folder(), plan.credentials(), () -> closed || mustEnd.getAsBoolean());
 
       LOG.info(
@@ -321,6 +338,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** About how many the cluster holds, going by one shard. */
   private Optional<Long> items() {
+    Backend backend = largest().backend();
     ClusterMap map = backend.view().map();
     return map == null || map.shards().isEmpty()
         ? Optional.empty()
@@ -336,6 +354,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** A node rehearses even if its cluster cannot give it rows or a configuration. */
   private Sample sample() {
+    Backend backend = largest().backend();
     ClusterMap map = backend.view().map();
     if (map == null || map.configuration() == null || map.shards().isEmpty()) {
       return Sample.usual();

@@ -1,9 +1,15 @@
 package io.freshet.server.warm;
 
+import com.google.common.collect.Lists;
+import io.freshet.control.CollectionId;
 import io.freshet.model.Fence;
 import io.freshet.server.routes.Backend;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +32,11 @@ final class WordTableKeeper {
   private static final int AGE_PER_GROWTH_OF_A_LOAD = 4096;
   private static final int CALM_PERIODS_AFTER_A_LOAD = 8;
 
+  /** A smaller collection is counted in a moment, and there may be dozens of them. */
+  private static final long AGE_OF_FREQUENT_LOOKS = 100_000;
+
+  private static final int PERIODS_BETWEEN_RARE_LOOKS = 40;
+
   private final Backend backend;
   private int calmPeriods;
   private long lastAge;
@@ -34,15 +45,30 @@ final class WordTableKeeper {
     this.backend = backend;
   }
 
-  /** Runs until it is interrupted. */
-  void run() throws InterruptedException {
-    while (true) {
-      try {
-        look();
-      } catch (ExecutionException e) {
-        LOG.debug("The table of words was not renewed", e);
+  /** Keeps the table of each collection, until it is interrupted. */
+  static void keepAll(Supplier<List<Served>> collections) throws InterruptedException {
+    Map<CollectionId, WordTableKeeper> keepers = new HashMap<>();
+    for (long period = 0; ; period++) {
+      List<Backend> all = Lists.transform(collections.get(), Served::backend);
+      keepers.keySet().retainAll(Lists.transform(all, Backend::collection));
+      for (Backend each : all) {
+        keepers
+            .computeIfAbsent(each.collection(), _ -> new WordTableKeeper(each))
+            .lookIfDue(period);
       }
       Thread.sleep(PERIOD);
+    }
+  }
+
+  private void lookIfDue(long period) throws InterruptedException {
+    try {
+      if (backend.collection().isDefault()
+          || lastAge >= AGE_OF_FREQUENT_LOOKS
+          || period % PERIODS_BETWEEN_RARE_LOOKS == 0) {
+        look();
+      }
+    } catch (ExecutionException e) {
+      LOG.debug("The table of words was not renewed", e);
     }
   }
 

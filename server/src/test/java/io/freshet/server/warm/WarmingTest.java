@@ -253,7 +253,7 @@ class WarmingTest {
       for (Backend node : idle.backends()) {
         var _ =
             keepers.submit(() -> {
-              new WordTableKeeper(node).run();
+              WordTableKeeper.keepAll(() -> List.of(new Served(node, () -> CAUGHT_UP)));
               return true;
             });
       }
