@@ -141,8 +141,10 @@ public final class QueryCoordinator {
     this.cluster = cluster;
     this.present = cuts::presentMillis;
     StepTimes times = new StepTimes(environment);
-    this.reads = new SharedReads(loop, cuts, environment.workers().cores());
-    this.cuts = new CutReader(environment, cuts, reads, times);
+    LoneReads lone = new LoneReads(loop, cuts);
+    cluster.watch(map -> lone.shareAmong(Hubs.gateways(map).size()));
+    this.reads = new SharedReads(loop, lone, environment.workers().cores());
+    this.cuts = new CutReader(environment, cuts, lone, reads, times);
     this.replicas = new ReplicaChooser(environment);
     ViewLeases leases = new ViewLeases(replicas);
     this.rankings = new RankingChanges(environment, cluster, metadata);

@@ -1,6 +1,5 @@
 package io.freshet.search.query;
 
-import io.freshet.control.Cuts;
 import io.freshet.model.Cut;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
@@ -19,7 +18,7 @@ final class SharedReads {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(10);
 
   private final Loop loop;
-  private final Cuts cuts;
+  private final LoneReads cuts;
   private final Crowd crowd;
 
   /** A batch is in one stage at a time, so with fewer some cores would idle. */
@@ -36,7 +35,7 @@ final class SharedReads {
   /** So many arrivals could not begin a read, and a timer will take them in at the latest. */
   private volatile int unhurried;
 
-  SharedReads(Loop loop, Cuts cuts, int cores) {
+  SharedReads(Loop loop, LoneReads cuts, int cores) {
     this.batchesAtOnce = Math.max(2, cores);
     this.loop = loop;
     this.cuts = cuts;
