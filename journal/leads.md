@@ -156,4 +156,3 @@ Their authors and their testers, all of them models, noted these. They come from
 | Pairing | `RandomRebootsTest` cuts no link for a minute, so its pairings are never one-sided. After a one-sided one, a node may stay bound to a partner that was moved away, and need `vouch`. Pairing has not run beside a split |
 | Recovery | It has not run beside Debezium, a compacted topic or a restore. Without a surviving member, the record of how ids are spelled is lost. With five copies its message says "of three members" |
 | Benchmark | `bench` once stopped at its start, because `taskset` failed on a process id that had just ended (seen) |
-| Tests | `SameRankingTest` got `unavailable` for one shard in its set-up, at a load average of 200 on 32 cores (seen once). The reply's reason was not kept |

@@ -52,9 +52,7 @@ class SameRankingTest {
             .mapToObj(item ->
                 put("i" + item, "catalog", version, "{'title':'" + words(1 + item % 9) + "'}"))
             .toArray(String[]::new);
-    Answer written = node.write(lines);
-    assertThat(written.outcomes()).containsOnly("applied");
-    token = written.token();
+    token = node.load(lines);
   }
 
   private List<JsonNode> agreedHits(LocalCluster cluster, List<String> searches) {
