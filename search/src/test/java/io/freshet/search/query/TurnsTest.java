@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -138,6 +139,19 @@ class TurnsTest {
 
     assertThat(sum(meters -> meters.counter("freshet.query.hedges").count())).isPositive();
     assertThat(Quantiles.percentiles().index(99).compute(millis)).isLessThan(30);
+  }
+
+  @Test
+  void aHubThatStallsIsHedgedBeforeItCountsAsLost() {
+    settle();
+    NodeId id = handed.iterator().next();
+    gateways.removeIf(node -> node.process.id().equals(id));
+    cluster.world.node(id).pause();
+
+    searchForASecond();
+
+    assertThat(handed.count(id)).isPositive();
+    assertThat(Collections.max(millis)).isLessThan(130);
   }
 
   /** Most calls meet no stall, so their times alone would not show it soon. */

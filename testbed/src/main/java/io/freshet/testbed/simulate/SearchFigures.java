@@ -25,7 +25,6 @@ final class SearchFigures {
       List.of(
           "freshet.query.batches",
           "freshet.query.hedges",
-          
           "freshet.query.hub.missed",
           "freshet.rpc.spares.denied");
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
@@ -60,6 +59,9 @@ public final class Hub {
    */
   private static final long MOST_HANDICAP_NANOS = Timetable.SLOT_NANOS * 3 / 2;
 
+  /** A hedge repeats a whole search. At this price a gateway can afford about one a second. */
+  private static final int CALLS_OF_A_HEDGE = 10;
+
   private static final int HUBS_ASKED_A_SECOND = 3;
 
   /** With so many searches a second, a gateway has enough for batches of its own. */
@@ -69,6 +71,7 @@ public final class Hub {
   private final Loop loop;
   private final HubOrder order;
   private final Counter misses;
+  private final Counter hedges;
   private final UnaryOperator<CompletableFuture<Page>> timed;
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
@@ -84,6 +87,7 @@ public final class Hub {
       Consumer<Set<NodeId>> hubsInUse,
       UnaryOperator<CompletableFuture<Page>> timed) {
     this.timed = timed;
+    this.hedges = environment.meters().counter("freshet.query.hedges");
     this.misses = environment.meters().counter("freshet.query.hub.missed");
     this.environment = environment;
     this.loop = environment.loop();
@@ -140,6 +144,7 @@ public final class Hub {
     private final long beganNanos = loop.nanoTime();
     private final List<NodeId> tried = new ArrayList<>(1);
     private final List<NodeId> missed = new ArrayList<>(0);
+    private int open;
 
     Offer(HandedSearch search, int shards, List<NodeId> choices) {
       this.shards = shards;
@@ -155,40 +160,61 @@ public final class Hub {
       if (hub == null && !choices.isEmpty() && !spares().pay(Use.RETRY, shards)) {
         hub = choices.get(tried.size() % choices.size());
       }
-      long left =
-          search.getTimeoutMillis() - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - beganNanos);
-      if (hub == null || left <= 0) {
+      if (hub == null || millisLeft() <= 0) {
         page.complete(Optional.empty());
-        return;
+      } else {
+        sendTo(hub);
       }
+    }
+
+    /** Asks a second hub beside a silent one. */
+    private void hedge() {
+      NodeId other = tried.size() == 1 && !page.isDone() && millisLeft() > 0 ? next() : null;
+      if (other != null && !link(other).isAvoided() && spares().pay(Use.HEDGE, CALLS_OF_A_HEDGE)) {
+        hedges.increment();
+        sendTo(other);
+      }
+    }
+
+    private long millisLeft() {
+      return search.getTimeoutMillis()
+          - TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - beganNanos);
+    }
+
+    private void sendTo(NodeId hub) {
       Departures departures = link(hub).departures();
       long now = loop.nanoTime();
       HandedSearch handed =
           search.toBuilder()
-              .setTimeoutMillis((int) left)
+              .setTimeoutMillis((int) millisLeft())
               // If a second hub is stuck too, the fault is the cluster's, and moving on would not
               // help.
               .setPersist(!tried.isEmpty())
               .setMayMiss(
-                  missed.size() < MOST_MISSES
+                  open == 0
+                      && missed.size() < MOST_MISSES
                       && departures.areKnown(now)
                       && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
               .build();
       tried.add(hub);
-      CompletableFuture<Page> call = timed.apply(link(hub).call(handed));
-      Futures.cancelling(call, page);
-      call.whenComplete((answer, _) -> take(answer));
+      open++;
+      CompletableFuture<Page> call = timed.apply(link(hub).call(handed, this::hedge));
+      page.whenComplete((_, _) -> call.cancel(false));
+      call.whenComplete((answer, _) -> take(hub, answer));
     }
 
-    private void take(@Nullable Page answer) {
-      if (page.isDone()) {
+    private void take(NodeId hub, @Nullable Page answer) {
+      // While a rival call is open, only a whole page ends the wait for it.
+      if ((--open > 0 && (answer == null || answer.getDeclined() != Page.Declined.NO))
+          || page.isDone()) {
         return;
       }
       switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
         case NO, BUSY -> page.complete(Optional.ofNullable(answer));
         case MISSED -> {
           misses.increment();
-          missed.add(tried.removeLast());
+          missed.add(hub);
+          tried.remove(hub);
           tryNext();
         }
         case STUCK ->

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HubLink {
   private static final Duration QUIET_BEFORE_A_PROBE = Duration.ofMillis(70);
+
+  /** A hub whose probe takes longer has stalled at least, so another may well be quicker. */
+  private static final Duration SILENT_AFTER = Duration.ofMillis(20);
+
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
 
   /** For a hub that is down or was never heard from, so that a connection can be made. */
@@ -30,16 +34,19 @@ final class HubLink {
 
   private static final Duration AVOIDED_FOR = Duration.ofSeconds(1);
 
+  private record Call(CompletableFuture<Page> page, Runnable hedge) {}
+
   private final NodeId id;
   private final Loop loop;
   private final Rpc rpc;
   private final RecentRate losses;
   private final Departures departures = new Departures();
-  private final List<CompletableFuture<Page>> calls = new ArrayList<>();
+  private final List<Call> calls = new ArrayList<>();
   private Loop.@Nullable Timer watch;
   private boolean probing;
   private boolean everHeard;
   private boolean down;
+  private boolean silent;
   private long avoidedUntilNanos;
 
   /** Since when searches have waited without a word from the hub. */
@@ -84,21 +91,25 @@ final class HubLink {
     return down;
   }
 
-  /** Whether it has just failed a search that another hub might have answered. */
+  /** Whether it is silent, or has just failed a search that another hub might have answered. */
   boolean isAvoided() {
-    return loop.nanoTime() - avoidedUntilNanos < 0;
+    return (silent && probing) || loop.nanoTime() - avoidedUntilNanos < 0;
   }
 
-  /** Fails as soon as the hub seems to be gone. Cancelling it stops the hub's work. */
-  CompletableFuture<Page> call(HandedSearch search) {
-    if (calls.stream().allMatch(CompletableFuture::isDone)) {
+  /**
+   * Fails as soon as the hub seems to be gone. Cancelling it stops the hub's work.
+   *
+   * @param hedge is run if the hub falls silent before that
+   */
+  CompletableFuture<Page> call(HandedSearch search, Runnable hedge) {
+    if (calls.stream().allMatch(open -> open.page().isDone())) {
       calls.clear();
       quietSinceNanos = loop.nanoTime();
     }
     long sent = loop.nanoTime();
     CompletableFuture<Page> call =
         rpc.call(id, Hub.SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
-    calls.add(call);
+    calls.add(new Call(call, hedge));
     if (watch == null) {
       watch = loop.schedule(QUIET_BEFORE_A_PROBE, this::check);
     }
@@ -117,13 +128,25 @@ final class HubLink {
 
   private void check() {
     watch = null;
-    calls.removeIf(CompletableFuture::isDone);
+    calls.removeIf(open -> open.page().isDone());
     if (!calls.isEmpty()) {
       long left = quietSinceNanos + QUIET_BEFORE_A_PROBE.toNanos() - loop.nanoTime();
       if (left <= 0) {
         probe();
+        loop.schedule(SILENT_AFTER.plusNanos(roundTripNanos), this::hedgeIfSilent);
       }
       watch = loop.schedule(left > 0 ? Duration.ofNanos(left) : QUIET_BEFORE_A_PROBE, this::check);
+    }
+  }
+
+  private void hedgeIfSilent() {
+    if (everHeard
+        && probing
+        && loop.nanoTime() - quietSinceNanos > QUIET_BEFORE_A_PROBE.toNanos()) {
+      silent = true;
+      List.copyOf(calls).stream()
+          .filter(call -> !call.page().isDone())
+          .forEach(call -> call.hedge().run());
     }
   }
 
@@ -154,6 +177,7 @@ final class HubLink {
   private void heard() {
     quietSinceNanos = loop.nanoTime();
     everHeard = true;
+    silent = false;
     down = false;
   }
 
@@ -161,7 +185,7 @@ final class HubLink {
     losses.add(down ? 0 : 1, loop.nanoTime());
     down = true;
     avoid();
-    new ArrayList<>(calls).forEach(call -> call.cancel(false));
+    new ArrayList<>(calls).forEach(call -> call.page().cancel(false));
     calls.clear();
   }
 
