@@ -89,7 +89,7 @@ final class ColumnFiles {
       }
       nextId = files.getLast().id() + 1;
       savedPages = columns.pages();
-      columns.startNotingChanges();
+      columns.endRestoring();
     }
     Retired.sweep(folder, files);
   }

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,8 @@ public final class Column {
   private short[] endedOutliers = {};
 
   private int pagesWithValues;
+
+  private final BitSet rebuiltWhileRestoring = new BitSet(0);
 
   /** Hears of a change before it is made. */
   public interface Watch {
@@ -190,7 +193,19 @@ public final class Column {
   }
 
   private long rebuild(int number, int values, long coming) {
-    return replace(number, Page.rebuilt(memory, pages[number], values + 1, coming));
+    if (owner.isRestoring) {
+      rebuiltWhileRestoring.set(number);
+    }
+    return replace(
+        number, Page.rebuilt(memory, pages[number], values + 1, coming, owner.isRestoring));
+  }
+
+  /** Takes back the room that outliers were given while the column was restored. */
+  void endRestoring() {
+    rebuiltWhileRestoring.stream()
+        .filter(number -> NarrowPage.is(pages[number]) && Outliers.follow(pages[number]))
+        .forEach(number -> replace(number, Outliers.shrunk(memory, pages[number])));
+    rebuiltWhileRestoring.clear();
   }
 
   private long replace(int number, long page) {

@@ -47,8 +47,9 @@ public final class ColumnFormat {
     names.forEach(name -> out.sized(name.getBytes(UTF_8)));
   }
 
-  /** Gives new columns the shape that was written. */
+  /** Gives new columns the shape that was written. {@link Columns#endRestoring} must follow. */
   public static void readShape(ByteReader in, Columns columns) {
+    columns.isRestoring = true;
     for (int left = in.varint32(); left > 0; left--) {
       columns.addItem();
     }

@@ -27,6 +27,10 @@ public final class Columns {
 
   final UndoLog undo = new UndoLog();
   ChangedCells changed = new ChangedCells(0, 0);
+
+  /** While saved cells are set again, pages grow in few and large steps. */
+  boolean isRestoring;
+
   private final ItemMemory memory = new ItemMemory();
   private final Map<String, Column> byName = new LinkedHashMap<>();
   private final ArrayDeque<Snapshot> snapshots = new ArrayDeque<>();
@@ -81,6 +85,13 @@ public final class Columns {
 
   public int pages() {
     return stamps.length;
+  }
+
+  /** All that was saved has been read. */
+  public void endRestoring() {
+    isRestoring = false;
+    byName.values().forEach(Column::endRestoring);
+    startNotingChanges();
   }
 
   /** The columns have been saved as they are. */

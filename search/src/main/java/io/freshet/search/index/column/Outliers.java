@@ -56,6 +56,18 @@ final class Outliers {
     return lengthFor(page, Math.min(held + held / 4, follow(page) ? room(page) : 0) + step(page));
   }
 
+  /**
+   * The length with room for four times its outliers, or for as many as stay below a limit. It is
+   * at least {@link #nextLength}.
+   */
+  static int ampleLength(long page, int limit) {
+    int keys = 4 * held(page) + step(page);
+    while (keys > 0 && lengthFor(page, keys) >= limit) {
+      keys = keys * 7 / 8;
+    }
+    return Math.max(lengthFor(page, keys), nextLength(page));
+  }
+
   /** Whether so many have ended that a copy costs a constant for each. */
   static boolean areWorthShrinking(long page, int ended) {
     return ended > step(page) + room(page) / 8;

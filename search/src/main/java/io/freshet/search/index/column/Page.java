@@ -103,13 +103,16 @@ final class Page {
    *
    * @param values how many it must have room for
    * @param coming a value that it must take too, or 0
+   * @param isRestoring whether outliers get far more room, which is taken back later
    */
-  static long rebuilt(ItemMemory memory, long page, int values, long coming) {
+  static long rebuilt(ItemMemory memory, long page, int values, long coming, boolean isRestoring) {
     boolean isOutlier = NarrowPage.is(page) && !NarrowPage.takes(page, coming);
     if (isOutlier) {
       int length = Outliers.nextLength(page);
-      if (length < Math.min(SparsePage.lengthFor(values), widenedLength(page, coming))) {
-        return Outliers.copy(memory, page, length);
+      int ofOtherKind = Math.min(SparsePage.lengthFor(values), widenedLength(page, coming));
+      if (length < ofOtherKind) {
+        return Outliers.copy(
+            memory, page, isRestoring ? Outliers.ampleLength(page, ofOtherKind) : length);
       }
     }
 

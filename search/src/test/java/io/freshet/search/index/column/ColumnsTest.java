@@ -228,6 +228,7 @@ class ColumnsTest {
       Columns read = new Columns();
       ColumnFormat.readShape(new ByteReader(shape.toByteArray()), read);
       ColumnFormat.read(out.toDataInput(), read, pages.size(), new BitSet());
+      read.endRestoring();
       return read;
     };
   }
