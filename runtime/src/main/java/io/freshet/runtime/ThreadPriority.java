@@ -21,9 +21,12 @@ public enum ThreadPriority {
   URGENT(-10),
 
   /**
-   * About three times a usual thread's share, for HTTP. Only a request that has been read can be
+   * About six times a usual thread's share, for HTTP. Only a request that has been read can be
    * refused, so a starved reader lets a queue grow in the sockets, where gets wait behind a flood.
    */
+  EAGER(-8),
+
+  /** About three times a usual thread's share, for searches. */
   BRISK(-5),
 
   USUAL(0),

@@ -59,7 +59,7 @@ final class Sockets {
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new PacedAccepts(HANDSHAKES_A_TURN, HANDSHAKES_A_TURN))
+            .handler(new PacedAccepts(HANDSHAKES_A_TURN))
             .childHandler(initializer(tls == null ? null : tls.server(), doorman))
             .bind(address)
             .awaitUninterruptibly();

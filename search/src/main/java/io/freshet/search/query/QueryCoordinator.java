@@ -343,6 +343,11 @@ public final class QueryCoordinator {
     return present.getAsLong();
   }
 
+  /** See {@link SearchAdmission#shed}. */
+  public void shed() {
+    admission.shed();
+  }
+
   public RankingChanges rankings() {
     return rankings;
   }

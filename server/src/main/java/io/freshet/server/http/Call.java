@@ -51,6 +51,7 @@ public final class Call {
   private final Trace trace;
   private final Grant grant;
   private final Supplier<CompletableFuture<Grant>> door;
+  private final SocketQueue searches;
   private final long admittedNanos = System.nanoTime();
   private @Nullable CompletableFuture<byte[]> wholeBody;
 
@@ -63,7 +64,9 @@ public final class Call {
       Reservation memory,
       Trace trace,
       Grant grant,
-      Supplier<CompletableFuture<Grant>> door) {
+      Supplier<CompletableFuture<Grant>> door,
+      SocketQueue searches) {
+    this.searches = searches;
     this.door = door;
     this.routing = routing;
     this.context = context;
@@ -199,6 +202,13 @@ public final class Call {
   /** What the request holds of the node's budget, until its reply has been sent. */
   public Reservation memory() {
     return memory;
+  }
+
+  /** Counts it as a search, and says whether it shows that too many of those wait to be read. */
+  public boolean showsAFlood() {
+    long now = System.nanoTime();
+    return searches.isTooLong(
+        now, () -> Connections.lastBytesAt(routing.request().connection(), now));
   }
 
   /** Gives the same work, and cancels it if the client leaves first. */

@@ -1,8 +1,8 @@
 package io.freshet.server.http;
 
 import io.freshet.runtime.Pauses;
-import io.freshet.runtime.network.PacedAccepts;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -25,15 +25,15 @@ final class Connections {
   /** Each turn wakes two threads, which is slow on busy cores, so fewer would lengthen the line. */
   private static final int ACCEPTS_A_TURN = 64;
 
-  // Either takes the event loop some tenths of a second.
-  private static final int MOST_ACCEPTS_A_TURN = 2048;
-  private static final int MOST_HANDSHAKES_A_TURN = 512;
+  /** They take the event loop about 10 ms. */
+  private static final int HANDSHAKES_A_TURN = 16;
 
   private static final AttributeKey<Long> FIRST_BYTES_AT = AttributeKey.valueOf("firstBytesAt");
   private static final AttributeKey<Long> OPENED_AT = AttributeKey.valueOf("openedAt");
 
   private final int limit;
   private final long limitBytes;
+  private final Runnable onCrowd;
   private final SequencedMap<HttpConnection, Open> leastRecentFirst = new LinkedHashMap<>();
   private long bytes;
   private boolean paced;
@@ -47,7 +47,11 @@ final class Connections {
     }
   }
 
-  Connections(int limit, long limitBytes) {
+  /**
+   * @param onCrowd hears that a flood of new connections waits
+   */
+  Connections(int limit, long limitBytes, Runnable onCrowd) {
+    this.onCrowd = onCrowd;
     this.limit = limit;
     this.limitBytes = limitBytes;
   }
@@ -73,13 +77,29 @@ final class Connections {
     return lastBytesAt(channel);
   }
 
-  /** By the kernel, which takes bytes in while this process stands still. Elsewhere, a guess. */
+  /** Elsewhere than on Linux, a guess. */
   private static long lastBytesAt(Channel channel) {
-    Duration age =
-        channel instanceof EpollSocketChannel socket && socket.isActive()
-            ? Duration.ofMillis(socket.tcpInfo().lastDataRecv())
-            : Pauses.SHORTEST;
-    return System.nanoTime() - age.toNanos();
+    return lastBytesAt(channel, System.nanoTime() - Pauses.SHORTEST.toNanos());
+  }
+
+  static long lastBytesAt(HttpConnection connection, long ifUnknown) {
+    return lastBytesAt(channelOf(connection), ifUnknown);
+  }
+
+  /** By the kernel, which takes bytes in while this process stands still. */
+  private static long lastBytesAt(Channel channel, long ifUnknown) {
+    try {
+      return channel instanceof EpollSocketChannel socket && socket.isActive()
+          ? System.nanoTime() - Duration.ofMillis(socket.tcpInfo().lastDataRecv()).toNanos()
+          : ifUnknown;
+    } catch (ChannelException closedMeanwhile) {
+      return ifUnknown;
+    }
+  }
+
+  /** Whether it has ended its handshake. */
+  private static boolean hasOpened(Channel channel) {
+    return channel.attr(OPENED_AT).get() != null;
   }
 
   /** Sees each connection before its handshake. */
@@ -105,9 +125,11 @@ final class Connections {
           .parent()
           .pipeline()
           .addFirst(
-              new PacedAccepts(
-                  ACCEPTS_A_TURN,
-                  connection.isSsl() ? MOST_HANDSHAKES_A_TURN : MOST_ACCEPTS_A_TURN),
+              new NewConnections(
+                  connection.isSsl() ? HANDSHAKES_A_TURN : ACCEPTS_A_TURN,
+                  limit,
+                  Connections::hasOpened,
+                  onCrowd),
               new Dater());
     }
     channelOf(connection).attr(OPENED_AT).set(System.nanoTime());

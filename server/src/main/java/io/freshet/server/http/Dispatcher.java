@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -37,12 +38,18 @@ final class Dispatcher {
   private final Door door;
   private final MemoryBudget budget;
   private final MeterRegistry meters;
+  private final SocketQueue searches = new SocketQueue(System.nanoTime());
+  private final RefusalPace refusals = new RefusalPace(System.nanoTime());
 
   Dispatcher(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     this.routes = routes;
     this.door = door;
     this.budget = budget;
     this.meters = meters;
+  }
+
+  void expectAFlood() {
+    searches.expectAFlood(System.nanoTime());
   }
 
   Router newRouter(Vertx vertx) {
@@ -103,20 +110,36 @@ final class Dispatcher {
               memory,
               trace,
               refused == null ? grant : Grant.NOTHING,
-              () -> checkKey(route, request));
+              () -> checkKey(route, request),
+              searches);
       CompletableFuture<Reply> answered =
           refused == null ? answer(route, routing, call) : failedFuture(refused);
       answered.whenCompleteAsync(
           (reply, failure) -> {
-            trace.sign(request);
-            int status =
-                send(request, memory, failure == null ? reply : errorFor(request, failure));
-            timers
-                .apply(status)
-                .record(System.nanoTime() - trace.beganNanos(), TimeUnit.NANOSECONDS);
+            Reply given = failure == null ? reply : errorFor(request, failure);
+            Consumer<Reservation> sender =
+                held -> {
+                  trace.sign(request);
+                  timers
+                      .apply(send(request, held, given))
+                      .record(System.nanoTime() - trace.beganNanos(), TimeUnit.NANOSECONDS);
+                };
+            long millis =
+                isRefusedSearch(route, given) ? refusals.next(System.nanoTime()).toMillis() : 0;
+            if (millis == 0) {
+              sender.accept(memory);
+            } else {
+              memory.close();
+              routing.vertx().setTimer(millis, _ -> sender.accept(budget.open()));
+            }
           },
           eventLoop);
     });
+  }
+
+  private static boolean isRefusedSearch(Route route, Reply reply) {
+    return reply.status() == ErrorCode.THROTTLED.status()
+        && route.permissions().contains(Permission.SEARCH);
   }
 
   private CompletableFuture<Grant> admit(Route route, HttpServerRequest request) {

@@ -43,7 +43,9 @@ public final class HttpListener implements AutoCloseable {
 
   public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
-    connections = new Connections(MAX_CONNECTIONS, HeapShare.HEADS.of(budget.heapBytes()));
+    connections =
+        new Connections(
+            MAX_CONNECTIONS, HeapShare.HEADS.of(budget.heapBytes()), dispatcher::expectAFlood);
     meters.gauge("freshet.http.connections", connections, Connections::count);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
     vertx =
@@ -63,7 +65,7 @@ public final class HttpListener implements AutoCloseable {
 
   /** Puts its threads ahead of the node's searches and indexing, where the system allows it. */
   public HttpListener favoured() {
-    priority = ThreadPriority.BRISK;
+    priority = ThreadPriority.EAGER;
     return this;
   }
 

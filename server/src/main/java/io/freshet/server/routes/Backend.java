@@ -209,6 +209,15 @@ public record Backend(
   }
 
   /**
+   * Call it before a request's searches, so that a flood is refused before it fills the sockets.
+   */
+  public void countSearch(Call call) {
+    if (call.showsAFlood()) {
+      queries.shed();
+    }
+  }
+
+  /**
    * What the caller's key may see, with its filter's values spelled as they are staged, and its
    * time fixed.
    */

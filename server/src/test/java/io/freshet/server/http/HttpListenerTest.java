@@ -30,7 +30,7 @@ class HttpListenerTest {
   @Test
   void aNodesRequestsAreReadAheadOfItsSearchesAndIndexing() throws IOException {
     assumeTrue(
-        supplyAsync(ThreadPriority.BRISK::take, task -> Thread.ofPlatform().start(task)).join(),
+        supplyAsync(ThreadPriority.EAGER::take, task -> Thread.ofPlatform().start(task)).join(),
         "this process may not raise priorities");
     int port;
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -46,7 +46,7 @@ class HttpListenerTest {
       try (InputStream reply =
           URI.create("http://127.0.0.1:" + port + "/niceness").toURL().openStream()) {
         assertThat(new String(reply.readAllBytes(), StandardCharsets.UTF_8).strip())
-            .isEqualTo("-5");
+            .isEqualTo("-8");
       }
     }
   }

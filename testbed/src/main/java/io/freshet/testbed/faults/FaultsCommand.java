@@ -179,11 +179,14 @@ public final class FaultsCommand implements Subcommand {
 
   /** What a fault needs and was not given. */
   private @Nullable String need(Fault fault) {
-    if (wide && (separateRoles || fault.movesReplicas() || fault == Fault.LOST_CONTROL_MAJORITY)) {
+    if (wide && (separateRoles || fault.movesReplicas() || fault.takesControlAway())) {
       return "another layout than --wide";
     }
     if (needsLoopDisk(fault) && !LoopDisk.canBeMade()) {
       return (fault.fillsADisk() ? "--small-disk, or " : "") + "root and Linux's loop devices";
+    }
+    if (fault == Fault.STARVED_NODE && !Files.exists(Path.of("/proc/self/schedstat"))) {
+      return "Linux";
     }
     if (fault.setsClocks() && !Clocks.canBeSet()) {
       return "libfaketime";
@@ -194,6 +197,7 @@ public final class FaultsCommand implements Subcommand {
     if ((fault.needsMainLoad() && workload == Workload.SWEEPS)
         // A snapshot copies one table after another, and so shows no transaction whole.
         || (fault == Fault.LOSE_SLOT && workload == Workload.CHILDREN)
+        || (fault == Fault.RENAME_COLUMN && workload == Workload.SWEEPS)
         || (fault == Fault.UPGRADE && workload != Workload.USUAL)) {
       return "the usual workload";
     }
@@ -204,7 +208,7 @@ public final class FaultsCommand implements Subcommand {
 
   /** Only a file system that the trial made itself is ever frozen. */
   private boolean needsLoopDisk(Fault fault) {
-    return fault == Fault.REBOOT_BESIDE_HUNG_DISK || (fault.fillsADisk() && smallDisk == null);
+    return fault.freezesADisk() || (fault.fillsADisk() && smallDisk == null);
   }
 
   private Trial.Load load() {
@@ -233,7 +237,7 @@ public final class FaultsCommand implements Subcommand {
     Path first = fault.changesRelease() && earlier != null ? earlier.toRealPath() : null;
     List<String> roles =
         wide ? Nodes.Layout.WIDE : separateRoles ? Nodes.Layout.SEPARATE : Nodes.Layout.COMBINED;
-    if (fault == Fault.LOST_CONTROL_MAJORITY && !separateRoles) {
+    if (fault.takesControlAway() && !separateRoles) {
       roles = Nodes.Layout.CONTROL_APART;
     }
     if (fault.movesReplicas()) {
@@ -241,7 +245,8 @@ public final class FaultsCommand implements Subcommand {
     }
     Trial.Load load =
         fault != Fault.UPGRADE ? load() : load().without(Feature.REUSE, Feature.RANKING);
-    Nodes.Layout layout = new Nodes.Layout(roles, port, tls, without, small, first);
+    Nodes.Layout layout =
+        new Nodes.Layout(roles, port, tls || fault.needsKeys(), without, small, first);
     LocalTrial trial =
         new LocalTrial(
             List.of(fault), layout, load, Duration.ofSeconds(seconds), !untimed, collections);

@@ -46,6 +46,10 @@ public final class Kind {
   final int caller;
   final Deque<Ticket> line = new ArrayDeque<>();
   int open;
+
+  /** Of searches, the refused ones included. */
+  final RecentRate arrivals = new RecentRate(Duration.ofSeconds(1));
+
   long promptAnswerNanos;
 
   /** Whether its last answer came through a hub. */

@@ -1,5 +1,9 @@
 package io.freshet.search.query.admission;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingDouble;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.freshet.runtime.Environment;
@@ -9,7 +13,9 @@ import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.Standing;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +72,11 @@ public final class SearchAdmission {
    * holds searches up. Each gateway sees too few answers for its limit to grow in that time.
    */
   private static final double FURTHER_TURNS_BEFORE_HUBS = 2560;
+
+  private static final Duration SHEDS_FOR = Duration.ofMillis(10);
+
+  /** A kind is rare if another of its caller comes so many times as often. */
+  private static final int TIMES_AS_FREQUENT = 10;
 
   /** Beyond so many, the kinds that are idle are forgotten. */
   private static final int MOST_KINDS = 4096;
@@ -266,6 +277,8 @@ public final class SearchAdmission {
   private final Set<Kind> active = new LinkedHashSet<>();
 
   private final Set<Kind> waiting = new LinkedHashSet<>();
+  private Set<Kind> shed = Set.of();
+  private long shedsUntilNanos;
   private int width = 1;
   private double furtherTurns;
   private double burstNanos;
@@ -292,6 +305,33 @@ public final class SearchAdmission {
             isHub ? "freshet.query.hub.limit" : "freshet.query.limit",
             cheap.limit,
             SearchLimit::value);
+  }
+
+  /**
+   * Refuses for a moment the most frequent kinds of the most frequent callers, since the gateway
+   * cannot read requests as fast as they come. Any thread may call.
+   */
+  public synchronized void shed() {
+    long now = loop.nanoTime();
+    if (shedsUntilNanos - now > SHEDS_FOR.toNanos() / 2 && !shed.isEmpty()) {
+      return;
+    }
+    Map<Integer, DoubleSummaryStatistics> byCaller =
+        kinds.values().stream()
+            .collect(
+                groupingBy(
+                    kind -> kind.caller, summarizingDouble(kind -> kind.arrivals.perSecond(now))));
+    double most =
+        byCaller.values().stream().mapToDouble(DoubleSummaryStatistics::getSum).max().orElse(0);
+    shed = new HashSet<>();
+    for (Kind kind : kinds.values()) {
+      DoubleSummaryStatistics ofCaller = requireNonNull(byCaller.get(kind.caller));
+      if (ofCaller.getSum() * TIMES_AS_HEAVY >= most
+          && kind.arrivals.perSecond(now) * TIMES_AS_FREQUENT >= ofCaller.getMax()) {
+        shed.add(kind);
+      }
+    }
+    shedsUntilNanos = now + SHEDS_FOR.toNanos();
   }
 
   /** Says about how many nodes share the work of a search. */
@@ -335,6 +375,10 @@ public final class SearchAdmission {
       kinds.values().retainAll(active);
     }
     Kind kind = kinds.computeIfAbsent(number, _ -> new Kind(number, now));
+    kind.arrivals.add(1, now);
+    if (shedsUntilNanos - now > 0 && shed.contains(kind)) {
+      throw refusal();
+    }
     Lane lane = laneOf(kind);
     if (!kind.line.isEmpty()
         && kind.refuses(

@@ -2,6 +2,7 @@ package io.freshet.search.query.admission;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +182,24 @@ class SearchAdmissionTest {
     } catch (OverloadedException _) {
       refused++;
     }
+  }
+
+  @Test
+  void aGatewayThatCannotReadFastEnoughRefusesOnlyTheFrequentKindsOfTheFloodsKey() {
+    start(1);
+    SearchAdmission gateway = gateways.getFirst();
+    IntStream.range(0, 100).forEach(_ -> gateway.admit(COMMON, "flood"));
+    IntStream.range(0, 20).forEach(_ -> gateway.admit(COMMON, "viewers"));
+    gateway.admit(RARE, "flood");
+
+    gateway.shed();
+
+    assertThatThrownBy(() -> gateway.admit(COMMON, "flood"))
+        .isInstanceOf(OverloadedException.class);
+    gateway.admit(COMMON, "viewers");
+    gateway.admit(RARE, "flood");
+    world.runFor(Duration.ofMillis(20));
+    gateway.admit(COMMON, "flood");
   }
 
   @Test

@@ -143,6 +143,7 @@ final class Exchange {
     Reservation own = backend.environment().memory().open();
     Function<Sight, CompletableFuture<SearchResult>> run =
         sight -> {
+          backend.countSearch(call);
           CompletableFuture<SearchResult> result = backend.queries().search(search, sight, own);
           running.add(result);
           return result;

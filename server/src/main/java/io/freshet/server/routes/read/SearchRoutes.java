@@ -179,6 +179,7 @@ public final class SearchRoutes {
 
   private CompletableFuture<List<SearchResult>> run(
       Call call, JsonNode query, Sight sight, Count count) {
+    backend.countSearch(call);
     return count == Count.ONE
         ? call.whileClientWaits(backend.queries().search(query, sight, call.memory()))
             .thenApply(List::of)

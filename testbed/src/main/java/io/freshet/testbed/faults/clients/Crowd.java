@@ -16,8 +16,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -27,6 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Crowd {
   private static final int SEARCHERS = 1500;
+  private static final int CONNECTIONS = 4000;
+  private static final Duration PAUSE_OF_A_VIEWER = Duration.ofMillis(200);
   private static final int EAGER_READERS = 128;
   private static final int SLOW_READERS = 300;
   private static final int LARGE_ITEMS = 48;
@@ -40,6 +47,7 @@ public final class Crowd {
        "boost": {"catalog.rank": {"half": 8}}, "count": true, "offset": 2000, "limit": 10,
        "facets": ["catalog.creator", "catalog.pool"], "fields": []}\
       """;
+  private static final String CHEAP_SEARCH = "{\"q\": \"name\", \"fields\": []}";
   private static final String LARGE_PAGE =
       """
       {"filter": {"catalog.pool": "large"}, "limit": %d}\
@@ -61,6 +69,71 @@ public final class Crowd {
   /** Searches faster than the cluster can answer. Returns how often each status came. */
   public String flood(Duration time) {
     return gather(time, visit -> visit.add(SEARCHERS, COSTLY_SEARCH, true));
+  }
+
+  /**
+   * The flood has a key of its own, and a viewer with another key sends the very same search. None
+   * of the viewer's may fail.
+   */
+  public String floodWithAKeyOfItsOwn(Duration time) {
+    String key = newKey("flood");
+    Http viewer = new Http(access.urls(), access.authority(), newKey("viewer"), PATIENCE);
+    LongSummaryStatistics millis = new LongSummaryStatistics();
+    try (viewer) {
+      String got =
+          gather(
+              time,
+              visit -> {
+                visit.add(SEARCHERS, COSTLY_SEARCH, true, key);
+                visit.timeEach(
+                    () ->
+                        viewer
+                            .call(0, "POST", "/v1/search", COSTLY_SEARCH.getBytes(UTF_8))
+                            .status(),
+                    millis);
+              });
+      return "the flood got %s, and the other key's %d searches took %.0f ms, at most %d"
+          .formatted(got, millis.getCount(), millis.getAverage(), millis.getMax());
+    }
+  }
+
+  /**
+   * Thousands connect at once. A caller who opens a connection for each request is still served.
+   */
+  public String floodOverNewConnections(Duration time) {
+    String key = newKey("flood");
+    LongSummaryStatistics millis = new LongSummaryStatistics();
+    String got =
+        gather(
+            time,
+            visit -> {
+              visit.add(CONNECTIONS, CHEAP_SEARCH, true, key);
+              visit.timeEach(this::askOverANewConnection, millis);
+            });
+    return "the flood got %s, and %d requests over new connections took %.0f ms, at most %d"
+        .formatted(got, millis.getCount(), millis.getAverage(), millis.getMax());
+  }
+
+  private int askOverANewConnection() {
+    try (Http once = access.http(PATIENCE)) {
+      return once.get(0, "/v1/fence").status();
+    }
+  }
+
+  private String newKey(String name) {
+    JsonNode grant =
+        JsonMapper.shared().valueToTree(Map.of("name", name, "roles", List.of("search")));
+    String key =
+        http.post(http.pick(), "/v1/keys", grant).require("make a key").path("key").asString();
+    try (Http holder = new Http(access.urls(), access.authority(), key, PATIENCE)) {
+      for (int node = 0; node < holder.nodes(); node++) {
+        int asked = node;
+        operator.await(
+            "the key " + name + " to be known",
+            () -> holder.call(asked, "POST", "/v1/search", CHEAP_SEARCH.getBytes(UTF_8)).isOk());
+      }
+    }
+    return key;
   }
 
   /** Asks for pages of 24 MB, and for pages of 5 MB that nobody reads. */
@@ -124,16 +197,40 @@ public final class Crowd {
     }
 
     void add(int count, String search, boolean reads) {
+      add(count, search, reads, null);
+    }
+
+    /**
+     * @param key null for the trial's own
+     */
+    void add(int count, String search, boolean reads, @Nullable String key) {
       List<String> urls = access.urls();
       for (int i = 0; i < count; i++) {
-        HttpRequest request =
+        HttpRequest.Builder request =
             access
                 .request(URI.create(urls.get(i % urls.size()) + "/v1/search"))
                 .timeout(PATIENCE)
-                .POST(HttpRequest.BodyPublishers.ofString(search))
-                .build();
-        searchers.start(() -> repeat(request, reads));
+                .POST(HttpRequest.BodyPublishers.ofString(search));
+        if (key != null) {
+          request.setHeader("Authorization", "Bearer " + key);
+        }
+        searchers.start(() -> repeat(request.build(), reads));
       }
+    }
+
+    /** Repeats a request beside the crowd's, which must get the status 200 each time. */
+    void timeEach(IntSupplier request, LongSummaryStatistics millis) {
+      searchers.start(() -> {
+        while (System.nanoTime() - end < 0) {
+          long began = System.nanoTime();
+          int status = request.getAsInt();
+          millis.accept(Duration.ofNanos(System.nanoTime() - began).toMillis());
+          if (status != 200) {
+            recorder.failed("beside the flood, another caller got status " + status);
+          }
+          Tasks.sleep(PAUSE_OF_A_VIEWER);
+        }
+      });
     }
 
     private void repeat(HttpRequest request, boolean reads) {

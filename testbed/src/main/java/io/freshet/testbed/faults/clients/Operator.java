@@ -71,6 +71,12 @@ public final class Operator {
         && status.path("control").path("moving").asInt(0) == 0;
   }
 
+  public void awaitASearch() {
+    await(
+        "a search to be answered",
+        () -> http.call(http.pick(), "POST", "/v1/search", "{}".getBytes(UTF_8)).isOk());
+  }
+
   public void askForShards(int shards) {
     http.call(http.pick(), "PUT", "/v1/shards", ("{\"shards\":" + shards + "}").getBytes(UTF_8))
         .require("ask for " + shards + " shards");
@@ -103,6 +109,14 @@ public final class Operator {
         () ->
             sequences(get("/v1/fence").path("fence").asString("")).stream()
                 .anyMatch(sequence -> sequence >= changes));
+  }
+
+  /** Waits until the load's writes have moved some shard on, whether or not searches see them. */
+  public void awaitNewWritesTaken() {
+    List<Long> before = sequences(awaitAnswer("/v1/fence").path("fence").asString());
+    await(
+        "new writes to be taken",
+        () -> !sequences(awaitAnswer("/v1/fence").path("fence").asString()).equals(before));
   }
 
   /**

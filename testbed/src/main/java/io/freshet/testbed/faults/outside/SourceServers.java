@@ -81,6 +81,11 @@ public final class SourceServers implements AutoCloseable {
     }
   }
 
+  public void renameColumn(String from, String to) {
+    postgres.execute(
+        PostgresServer.DATABASE, "alter table ranks rename %s to %s".formatted(from, to));
+  }
+
   public void publish(String event, int partition) {
     try {
       producer.send(new ProducerRecord<>(TOPIC, partition, null, event)).get();

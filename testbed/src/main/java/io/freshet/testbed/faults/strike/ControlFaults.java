@@ -6,12 +6,18 @@ import io.freshet.testbed.faults.clients.Operator;
 import io.freshet.testbed.faults.history.Event;
 import io.freshet.testbed.faults.outside.SourceServers;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** Loses the control group for good, and does what {@code status} and the command then advise. */
+/**
+ * Takes the control group away. If that is for good, it does what {@code status} and the command
+ * then advise.
+ */
 final class ControlFaults {
   private static final String ADVICE = "freshet recover";
+
+  private static final Duration TIME_TO_RESUME = Duration.ofSeconds(10);
 
   private final Nodes nodes;
   private final Operator operator;
@@ -23,6 +29,25 @@ final class ControlFaults {
     this.operator = operator;
     this.blows = blows;
     this.victims = victims;
+  }
+
+  /** Writes must go on meanwhile, and searches must resume as soon as the members are back. */
+  void takeMajorityAway() {
+    int survivor = victims.withRoleOtherThan("control", victims.controlLeader());
+    Integer[] two =
+        nodes.withRole("control").stream().filter(node -> node != survivor).toArray(Integer[]::new);
+    blows.kill(two);
+    blows.hold();
+    operator.awaitNewWritesTaken();
+    blows.start(two);
+    operator.await(
+        "a control leader",
+        () ->
+            operator.status().at("/control/leader").isString()
+                && !operator.status().path("problems").toString().contains("control leader"));
+    blows.note("the control group works");
+    operator.awaitNewWritesServed(TIME_TO_RESUME, nodes::requireRunning);
+    blows.note("new writes are served");
   }
 
   /** First two members go, and return with their old disks. Then all three lose theirs. */

@@ -8,7 +8,11 @@ public enum Fault {
   NONE,
   SPLIT,
   SEARCH_FLOOD,
+  KEY_FLOOD,
+  CONNECTION_FLOOD,
   LARGE_REPLIES,
+  STARVED_NODE,
+  SLOW_DISK,
   KILL_SHARD_LEADER,
   FREEZE_SHARD_LEADER,
   FREEZE_EACH_STAGING,
@@ -25,6 +29,7 @@ public enum Fault {
   KILL_MAJORITY,
   KILL_ALL,
   REBOOT_ALL,
+  CONTROL_MAJORITY_AWAY,
   LOST_CONTROL_MAJORITY,
   ROLLING_RESTART,
   UPGRADE,
@@ -32,6 +37,7 @@ public enum Fault {
   KILL_POSTGRES,
   KILL_KAFKA,
   LOSE_SLOT,
+  RENAME_COLUMN,
   OVERLOAD,
   CLOCK_JUMPS,
   SLOW_CLOCK_AND_KILL,
@@ -83,12 +89,20 @@ public enum Fault {
   }
 
   public boolean needsConnectors() {
-    return EnumSet.of(KILL_CONNECTOR, FREEZE_CONNECTOR, KILL_POSTGRES, KILL_KAFKA, LOSE_SLOT)
+    return EnumSet.of(
+            KILL_CONNECTOR, FREEZE_CONNECTOR, KILL_POSTGRES, KILL_KAFKA, LOSE_SLOT, RENAME_COLUMN)
         .contains(this);
   }
 
   public boolean needsMainLoad() {
-    return EnumSet.of(SEARCH_FLOOD, LARGE_REPLIES, OVERLOAD, CRASH_IN_REBUILD, LOST_INDEX)
+    return EnumSet.of(
+            SEARCH_FLOOD,
+            KEY_FLOOD,
+            CONNECTION_FLOOD,
+            LARGE_REPLIES,
+            OVERLOAD,
+            CRASH_IN_REBUILD,
+            LOST_INDEX)
         .contains(this);
   }
 
@@ -97,6 +111,19 @@ public enum Fault {
     return EnumSet.of(
             CRASH_IN_MOVE, RESTART_DRAINED, PARTITION_IN_MOVE, MUTE_IN_MOVE, DEAFEN_IN_MOVE)
         .contains(this);
+  }
+
+  /** Such a fault needs control nodes that hold no shard. */
+  public boolean takesControlAway() {
+    return this == CONTROL_MAJORITY_AWAY || this == LOST_CONTROL_MAJORITY;
+  }
+
+  public boolean needsKeys() {
+    return this == KEY_FLOOD || this == CONNECTION_FLOOD;
+  }
+
+  public boolean freezesADisk() {
+    return this == SLOW_DISK || this == REBOOT_BESIDE_HUNG_DISK;
   }
 
   public boolean fillsADisk() {

@@ -128,6 +128,13 @@ public final class Nemesis {
           splits.strikeInEachStage(victim -> blows.partition(victim, true, true));
       case RANDOM_IN_SPLITS -> splits.split(9, this::strikeAtRandom);
       case SEARCH_FLOOD -> blows.note("the flood got " + crowd.flood(hold));
+      case KEY_FLOOD -> blows.note(crowd.floodWithAKeyOfItsOwn(hold));
+      case CONNECTION_FLOOD -> blows.note(crowd.floodOverNewConnections(hold));
+      case STARVED_NODE -> new GreyFaults(nodes, operator, blows, victims).starve();
+      case SLOW_DISK -> new GreyFaults(nodes, operator, blows, victims).slowDiskDown();
+      case RENAME_COLUMN -> sources.renameColumn();
+      case CONTROL_MAJORITY_AWAY ->
+          new ControlFaults(nodes, operator, blows, victims).takeMajorityAway();
       case LARGE_REPLIES -> blows.note("the large pages got " + crowd.askForLargePages(hold));
       case REBOOT_ALL -> rebootAll();
       case LOST_CONTROL_MAJORITY ->

@@ -44,6 +44,19 @@ final class SourceFaults {
     outside.servers().kafka.restart();
   }
 
+  /** The column hides nothing, so searches must go on while its table is broken. */
+  void renameColumn() {
+    blows.note("rename a column");
+    outside.servers().renameColumn("body", "renamed");
+    operator.await(
+        "status to name the missing column",
+        () -> operator.status().path("problems").toString().contains("body"));
+    blows.hold();
+    operator.awaitASearch();
+    blows.note("give the column its name back");
+    outside.servers().renameColumn("renamed", "body");
+  }
+
   /** The changes made until the connector has moved are in no log that it can read. */
   void loseSlot() {
     int victim = victims.connector(SourceServers.DATABASE_SOURCE);
