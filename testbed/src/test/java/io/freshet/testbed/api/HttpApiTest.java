@@ -255,21 +255,33 @@ class HttpApiTest {
                 + "\n")
             .repeat(8000)
             .getBytes(UTF_8);
-    String bulkRow = put("waiting", "quality", 1, "{}");
-    try (Socket upload = connect()) {
-      OutputStream out = upload.getOutputStream();
-      out.write(
-          "POST /v1/changes?bulk=j HTTP/1.1\r\nHost: localhost\r\nContent-Length: 30000000\r\n\r\n"
-              .getBytes(UTF_8));
-      out.write(rows);
-      awaitHeld(bytes -> bytes >= 4L * rows.length);
-      Answer throttled = node.send("POST", "/v1/changes?bulk=k", bulkRow + "\n" + bulkRow);
-      assertThat(throttled.outcomes()).containsExactly("throttled", "throttled");
-      assertThat(throttled.status()).isEqualTo(429);
-      assertThat(throttled.headers().firstValue("Retry-After")).isPresent();
-      assertThat(node.write(put("urgent", "moderation", 1, "{'state':'taken_down'}")).outcomes())
-          .containsExactly("applied");
-    }
+    String bulkRow;
+    Answer throttled;
+    int attempt = 0;
+    do {
+      assertThat(++attempt).as("attempts whose upload was dropped").isLessThan(10);
+      bulkRow = put("waiting" + attempt, "quality", 1, "{}");
+      try (Socket upload = connect()) {
+        OutputStream out = upload.getOutputStream();
+        out.write(
+            "POST /v1/changes?bulk=j HTTP/1.1\r\nHost: localhost\r\nContent-Length: 30000000\r\n\r\n"
+                .getBytes(UTF_8));
+        out.write(rows);
+        awaitHeld(bytes -> bytes >= 4L * rows.length);
+        throttled = node.send("POST", "/v1/changes?bulk=k", bulkRow + "\n" + bulkRow);
+        if (throttled.status() == 200) {
+          // An upload that has been silent for a second gives way. Nothing else may let rows in.
+          awaitHeld(bytes -> bytes == 0);
+        } else {
+          assertThat(
+                  node.write(put("urgent", "moderation", 1, "{'state':'taken_down'}")).outcomes())
+              .containsExactly("applied");
+        }
+      }
+    } while (throttled.status() == 200);
+    assertThat(throttled.outcomes()).containsExactly("throttled", "throttled");
+    assertThat(throttled.status()).isEqualTo(429);
+    assertThat(throttled.headers().firstValue("Retry-After")).isPresent();
     awaitHeld(bytes -> bytes == 0);
     assertThat(node.send("POST", "/v1/changes?bulk=k", bulkRow).outcomes())
         .containsExactly("applied");
