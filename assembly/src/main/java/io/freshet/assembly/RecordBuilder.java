@@ -186,8 +186,8 @@ public final class RecordBuilder {
   /** A withdrawal may have kept inputs for a group that this configuration no longer has. */
   private Row withoutKeptInputs(Row row) {
     Row served = row;
-    for (Cell cell : row.markedCells()) {
-      GroupSpec group = cell.isWithdrawn() ? configuration.group(cell.group()) : null;
+    for (Cell cell : row.withdrawnCells()) {
+      GroupSpec group = configuration.group(cell.group());
       if (group != null
           && isKeptToHide(group, cell)
           && !group.hides(cell.valueOrEmpty(_ -> Fields.EMPTY))) {

@@ -299,10 +299,8 @@ public record Cell(
             : ByteWriter.varintBytes(fields.bytes().length) + fields.bytes().length);
   }
 
-  /**
-   * Whether an encoded cell that has marks has {@link Marks#earlier} writes. It decodes nothing.
-   */
-  static boolean hasEarlierWrites(ByteReader in) {
+  /** Which marks an encoded cell has, if it has any. It decodes nothing. */
+  static int flagsOfMarks(ByteReader in) {
     var _ = in.varint();
     int flags = in.varint32();
     for (int left = Integer.bitCount(flags & (HAS_VERSION | HAS_OWED)); left > 0; left--) {
@@ -313,7 +311,7 @@ public record Cell(
     if ((flags & HAS_PRECEDENCE) != 0) {
       var _ = in.varint();
     }
-    return (in.varint32() & Marks.HAS_EARLIER) != 0;
+    return in.varint32();
   }
 
   static Cell readFrom(int group, ByteReader in) {

@@ -112,7 +112,7 @@ public record Marks(
   private static final int HAS_SHOWN = 2;
   private static final int HAS_STREAMED = 4;
   private static final int HAS_WIDTH = 8;
-  private static final int WITHDRAWN = 16;
+  static final int WITHDRAWN = 16;
   private static final int HAS_ABSENT_AT = 32;
   private static final int REPLAYED = 64;
   private static final int HAS_LAST_DELETE = 128;
@@ -270,6 +270,11 @@ public record Marks(
   @SuppressWarnings("ReferenceEquality") // Only a short cut.
   public boolean isEmpty() {
     return this == NONE || flags() == 0;
+  }
+
+  /** Whether it has none but those that puts and bulk rows of rising versions leave. */
+  public boolean arePlain() {
+    return this == NONE || (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
   }
 
   private int flags() {

@@ -24,11 +24,19 @@ public final class Row {
   /** About what a cell takes without its value. */
   private static final int BARE_CELL_BYTES = 24;
 
+  // Beside its cells' own flags, a summary has these.
+  private static final int HAS_EARLIER = 1 << 8;
+  private static final int HAS_WITHDRAWN = 1 << 9;
+  private static final int IS_KNOWN = 1 << 10;
+
   private final byte[] bytes;
 
   // The rules ask again and again for a write's cell and the owner's. Threads may race for these.
   private @Nullable Cell lastAsked;
   private @Nullable Cell askedBefore;
+
+  /** What {@link #summary} gives, or 0 until it is asked for. Threads may race for it too. */
+  private int summary;
 
   private Row(byte[] bytes) {
     this.bytes = bytes;
@@ -156,26 +164,38 @@ public final class Row {
     return cellsFlagged(Cell.HAS_MARKS);
   }
 
+  public List<Cell> withdrawnCells() {
+    return cellsFlagged(HAS_WITHDRAWN);
+  }
+
   /** The cells that have {@link Marks#earlier} writes. */
   public List<Cell> cellsWithEarlierWrites() {
-    List<Cell> cells = new ArrayList<>();
-    for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & Cell.HAS_MARKS) != 0
-          && Cell.hasEarlierWrites(new ByteReader(bytes, at.body))) {
-        cells.add(at.cell());
+    return cellsFlagged(HAS_EARLIER);
+  }
+
+  private List<Cell> cellsFlagged(int flag) {
+    List<Cell> cells = new ArrayList<>(0);
+    if ((summary() & flag) != 0) {
+      for (Cursor at = new Cursor(); at.next(); ) {
+        if ((at.summary() & flag) != 0) {
+          cells.add(at.cell());
+        }
       }
     }
     return cells;
   }
 
-  private List<Cell> cellsFlagged(int flag) {
-    List<Cell> cells = new ArrayList<>();
-    for (Cursor at = new Cursor(); at.next(); ) {
-      if ((at.flags() & flag) != 0) {
-        cells.add(at.cell());
+  /** The flags of all its cells. Most rows have none of those that are asked for in turn. */
+  private int summary() {
+    int all = summary;
+    if (all == 0) {
+      all = IS_KNOWN;
+      for (Cursor at = new Cursor(); at.next(); ) {
+        all |= at.summary();
       }
+      summary = all;
     }
-    return cells;
+    return all;
   }
 
   /**
@@ -376,6 +396,14 @@ public final class Row {
     /** They follow the sequence, and fit in one byte. */
     int flags() {
       return bytes[ByteReader.pastVarint(bytes, body)];
+    }
+
+    int summary() {
+      int flags = flags();
+      int marks = (flags & Cell.HAS_MARKS) == 0 ? 0 : Cell.flagsOfMarks(new ByteReader(bytes, body));
+      return flags
+          | ((marks & Marks.HAS_EARLIER) != 0 ? HAS_EARLIER : 0)
+          | ((marks & Marks.WITHDRAWN) != 0 ? HAS_WITHDRAWN : 0);
     }
 
     boolean hasLargeValue() {

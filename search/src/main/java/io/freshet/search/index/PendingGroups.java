@@ -219,7 +219,8 @@ final class PendingGroups {
 
   /** Whether the item's stored cell is pending. */
   boolean has(int ordinal, int group) {
-    return marks.get(group).get(ordinal) == OWED;
+    Column column = marks.get(group);
+    return !column.isEmpty() && column.get(ordinal) == OWED;
   }
 
   void remove(int ordinal) {

@@ -22,7 +22,11 @@ public final class Dependents {
   }
 
   public static Decision all(Step step, int group, boolean isParent, Decision decided) {
+    Configuration configuration = step.configuration();
     Decision decision = following(step, group, decided);
+    if (configuration.dependents().isEmpty() && configuration.transition().second() == null) {
+      return decision;
+    }
     return new Models(step)
         .following(isParent ? decision : new SeveralInputs(step).following(decision));
   }

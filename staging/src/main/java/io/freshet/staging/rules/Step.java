@@ -230,6 +230,9 @@ public record Step(
 
   /** Makes every group owed that is derived from, or linked by, what a cell changes in this row. */
   public Row withDependentsOwed(Row stored, Cell after) {
+    if (configuration.dependents().isEmpty() && configuration.transition().second() == null) {
+      return stored;
+    }
     Row changed = stored;
     for (GroupSpec group : configuration.dependents()) {
       changed = withDerivedOwed(changed, group, after);
@@ -411,6 +414,10 @@ public record Step(
 
   /** Why some index that is kept current could not take the cell's value; null if all can. */
   private @Nullable String misfit(Cell cell) {
+    if (configuration.transition().second() == null
+        && configuration.indexing().reshaped().isEmpty()) {
+      return null;
+    }
     for (Configuration index : configuration.indexes()) {
       GroupSpec group =
           index.indexing().reshaped().contains(cell.group()) ? index.group(cell.group()) : null;

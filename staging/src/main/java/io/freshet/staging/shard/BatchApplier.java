@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import io.freshet.staging.rules.PlainPuts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -55,6 +56,8 @@ final class BatchApplier {
   private final BitSet byTables;
   private final @Nullable FirstValues firstValues;
   private final List<Cell> newCells = new ArrayList<>();
+  private final boolean bulk;
+  private @Nullable PlainPuts plainPuts;
   private boolean isCut;
 
   BatchApplier(
@@ -65,6 +68,7 @@ final class BatchApplier {
     this.edition = edition;
     this.rewrites = rewrites;
     this.now = now;
+    bulk = batch.getBulk() && !batch.getRanksAsStream();
     named = LinesBeforeCreations.notedIn(batch);
     knownToSender = SenderFields.byGroup(batch);
     byTables = SenderFields.byTables(batch);
@@ -264,7 +268,6 @@ final class BatchApplier {
   /** It changes no row. A conflict is final, so that much is noted at once. */
   private Ruling decide(Change sent, Rows.Held held, Row stored, long sequence, boolean mayBeCut) {
     Change change = sent.lifeless();
-    boolean bulk = batch.getBulk() && !batch.getRanksAsStream();
     Configuration current = configuration();
     WriterWindows writers = shard.writers;
     Row row = !env.has(Defence.PERMANENT_TOMBSTONES) && stored.isDeleted() ? Row.EMPTY : stored;
@@ -308,16 +311,15 @@ final class BatchApplier {
         bulk && !env.has(Defence.BULK_PRECEDENCE) && !row.isDeleted()
             ? row.with(Cell.absent(change.group()))
             : row;
-    WriteRules rules =
-        new WriteRules(current, seen, held, bulk, sequence, edition)
-            .asBulkWork(batch.getBulk())
-            .byTable(byTables.get(change.group()))
-            .sentWith(knownToSender(change.group()));
-    Decision decision = rules.decide(sent);
+    Decision plain = plainPuts().decide(sent, seen, held, sequence, knownToSender(change.group()));
+    assert plain == null || plain.equals(rules(change, seen, held, sequence).decide(sent))
+        : "the rules decide " + sent + " otherwise on " + seen;
+    Decision decision = plain != null ? plain : rules(change, seen, held, sequence).decide(sent);
     if (mayBeCut && !rewrites.hasRoomFor(held, decision)) {
       return Ruling.settled(Rewrites.CUT);
     }
     if (once != null && edition.keepsMarks() && change instanceof Change.Expect expect) {
+      WriteRules rules = rules(change, seen, held, sequence);
       Fingerprint attempt = fingerprint.ofTry(expect);
       if (decision.outcome() == Outcome.APPLIED
           && writers.hasConflicted(once, change.id(), attempt)) {
@@ -328,6 +330,20 @@ final class BatchApplier {
       }
     }
     return new Ruling(decision, once, fingerprint);
+  }
+
+  private WriteRules rules(Change change, Row row, Rows.Held held, long sequence) {
+    return new WriteRules(configuration(), row, held, bulk, sequence, edition)
+        .asBulkWork(batch.getBulk())
+        .byTable(byTables.get(change.group()))
+        .sentWith(knownToSender(change.group()));
+  }
+
+  private PlainPuts plainPuts() {
+    if (plainPuts == null) {
+      plainPuts = new PlainPuts(configuration(), edition, bulk, batch.getBulk());
+    }
+    return plainPuts;
   }
 
   private Configuration configuration() {

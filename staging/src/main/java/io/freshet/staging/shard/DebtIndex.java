@@ -55,13 +55,16 @@ public final class DebtIndex {
   private record Moment(long nanos, long sequence) {}
 
   private final SideKeys keys;
-  private final SortedMap<Integer, Long> counts;
+  private final SortedMap<Integer, Long> counts = new TreeMap<>();
   private final Map<Integer, Ages> ages = new HashMap<>();
   private final long openedAt;
 
+  /** In all groups together. Every live write asks, and there are seldom any. */
+  private long bulkDebts;
+
   DebtIndex(SideKeys keys, Map<Integer, Long> counts, long nowNanos) {
     this.keys = keys;
-    this.counts = new TreeMap<>(counts);
+    counts.forEach(this::addToCount);
     this.openedAt = nowNanos;
   }
 
@@ -118,7 +121,7 @@ public final class DebtIndex {
   }
 
   boolean hasBulk(int group) {
-    return count(list(group, true)) + count(parentList(group, true)) > 0;
+    return bulkDebts > 0 && count(list(group, true)) + count(parentList(group, true)) > 0;
   }
 
   /** Whether an item or a parent owes the group to its lookup, as bulk work. */
@@ -189,13 +192,14 @@ public final class DebtIndex {
    */
   void mend(KeyValueStore store) {
     counts.clear();
+    bulkDebts = 0;
     store.scan(
         new byte[] {PREFIX},
         new byte[] {PREFIX + 1},
         (key, _) -> {
           int list = ByteBuffer.wrap(key).getInt(1);
           if (standsForADebt(store, list, RowKeys.idAfter(PREFIX_BYTES, key))) {
-            counts.merge(list, 1L, Long::sum);
+            addToCount(list, 1);
           } else {
             keys.remove(key);
           }
@@ -218,7 +222,7 @@ public final class DebtIndex {
     }
     if (from != NO_LIST) {
       keys.remove(RowKeys.withId(prefix(from), id, 0));
-      counts.merge(from, -1L, Long::sum);
+      addToCount(from, -1);
       Ages timed = agesOf(from);
       timed.since.remove(id);
       timed.lastPaid = Math.max(timed.lastPaid, now.sequence());
@@ -232,7 +236,7 @@ public final class DebtIndex {
         timed.since.put(id, now);
       }
       keys.insert(RowKeys.withId(prefix(to), id, 0));
-      counts.merge(to, 1L, Long::sum);
+      addToCount(to, 1);
     }
   }
 
@@ -341,6 +345,12 @@ public final class DebtIndex {
   /** The size of each list, to be stored with the shard. */
   Map<Integer, Long> counts() {
     return counts;
+  }
+
+  private void addToCount(int list, long change) {
+    counts.merge(list, change, Long::sum);
+    boolean isBulk = list < WITH_PARENT_LISTS ? list % 2 == 1 : list >= BULK_PARENT_LISTS;
+    bulkDebts += isBulk ? change : 0;
   }
 
   private long count(int list) {

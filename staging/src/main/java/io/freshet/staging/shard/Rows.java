@@ -1,5 +1,6 @@
 package io.freshet.staging.shard;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -68,6 +69,9 @@ public final class Rows {
 
     /** Those of some cells that have large values, each with its value. */
     List<Cell> withLargeValues(List<Cell> cells) {
+      if (cells.size() == 1 && !cells.getFirst().isLeftOut()) {
+        return cells.getFirst().carriesLargeValue() ? cells : List.of();
+      }
       List<Cell> large = new ArrayList<>();
       for (Cell cell : cells) {
         if (cell.isLeftOut()) {
@@ -223,14 +227,17 @@ public final class Rows {
    */
   void set(Held before, Row after, List<Cell> cells, int group, Version version, long nowNanos) {
     List<Cell> large = before.withLargeValues(cells);
-    surplusBytes += surplusOf(large);
+    surplusBytes += large.isEmpty() ? 0 : surplusOf(large);
 
     Row row = large.isEmpty() ? after : after.withoutLargeValues();
     long previous = before.row.sequence();
     List<Cell> alsoNoticed =
         after.isDeleted() || cells.size() < 2 ? List.of() : alsoNoticed(before.row, cells, group);
     // A sender is answered in its source's versions, but notices must never go back.
-    Version noticed = requireNonNull(Version.max(version, row.cell(group).noticed()));
+    boolean isAtHand = cells.size() == 1 && cells.getFirst().group() == group;
+    Cell own = isAtHand ? cells.getFirst() : row.cell(group);
+    assert Objects.equals(own.noticed(), row.cell(group).noticed());
+    Version noticed = requireNonNull(Version.max(version, own.noticed()));
     log.append(before.id.utf8(), previous, group, noticed, alsoNoticed, large, nowNanos);
     replace(before, row);
   }

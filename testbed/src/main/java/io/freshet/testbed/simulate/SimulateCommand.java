@@ -74,6 +74,8 @@ public final class SimulateCommand implements Subcommand {
   @Override
   public Integer call() {
     configureLogs();
+    // A shard then decides each plain put by all the rules too.
+    getClass().getClassLoader().setPackageAssertionStatus("io.freshet.staging.shard", true);
     Scenario chosen = named("scenario", scenario, EnumSet.allOf(Scenario.class));
     if (nodes < chosen.minimumNodes() || nodes > MAX_NODES) {
       throw new InvalidInputException(
