@@ -23,20 +23,18 @@ public final class PlainPuts {
   private final Configuration configuration;
   private final Edition edition;
   private final boolean bulk;
-  private final boolean bulkWork;
 
   // A bit for each of the first 64 groups.
   private long examined;
   private long plain;
 
   /**
-   * @param bulk and {@code bulkWork} are as in {@link Step}
+   * @param bulk whether the puts come from a bulk job
    */
-  public PlainPuts(Configuration configuration, Edition edition, boolean bulk, boolean bulkWork) {
+  public PlainPuts(Configuration configuration, Edition edition, boolean bulk) {
     this.configuration = configuration;
     this.edition = edition;
     this.bulk = bulk;
-    this.bulkWork = bulkWork;
   }
 
   /** Null if all the rules must decide. */
@@ -60,9 +58,7 @@ public final class PlainPuts {
         || VersionUnit.whyMixed(put.version(), cell.version()) != null) {
       return null;
     }
-    Step step =
-        new Step(
-            configuration, row, largeValues, bulk, bulkWork, sequence, edition, sender, null, false);
+    Step step = new Step(configuration, row, largeValues, bulk, sequence, edition, sender);
     return new SourceRules(step, cell).replace(put.version(), put.fields());
   }
 

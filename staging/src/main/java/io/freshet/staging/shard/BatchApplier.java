@@ -341,7 +341,7 @@ final class BatchApplier {
 
   private PlainPuts plainPuts() {
     if (plainPuts == null) {
-      plainPuts = new PlainPuts(configuration(), edition, bulk, batch.getBulk());
+      plainPuts = new PlainPuts(configuration(), edition, bulk);
     }
     return plainPuts;
   }

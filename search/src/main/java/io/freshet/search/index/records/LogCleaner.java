@@ -68,9 +68,14 @@ final class LogCleaner {
     putCredit += (long) BYTES_SCANNED_PER_BYTE_PUT * bytes;
   }
 
-  /** Does the cleaning that has been paid for. */
-  void run(long nowNanos) throws IOException {
-    double seconds = lastNanos == null ? 0 : (nowNanos - lastNanos) / 1e9;
+  /**
+   * Does the cleaning that has been paid for.
+   *
+   * @param isFlooded whether records change faster than the steady pace could keep a log tight. Time
+   *     then pays for nothing
+   */
+  void run(long nowNanos, boolean isFlooded) throws IOException {
+    double seconds = lastNanos == null || isFlooded ? 0 : (nowNanos - lastNanos) / 1e9;
     lastNanos = nowNanos;
     timeCredit =
         (long) Math.min(MOST_TIME_CREDIT, timeCredit + seconds * policy.bytesScannedPerSecond);

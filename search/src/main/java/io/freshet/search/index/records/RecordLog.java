@@ -283,10 +283,10 @@ final class RecordLog implements Closeable {
     }
   }
 
-  void upkeep(long nowNanos) throws IOException {
+  void upkeep(long nowNanos, boolean isFlooded) throws IOException {
     bypassesCache = coldReads.isCacheFull() && !fitsInCache();
     collectSealed();
-    cleaner.run(nowNanos);
+    cleaner.run(nowNanos, isFlooded);
     for (Path unused : spares.takeExpired(nowNanos)) {
       space.retired().removeInBackground(() -> IOUtils.rm(unused));
     }

@@ -91,6 +91,9 @@ public final class RecordStore implements Closeable {
   private static final int AMENDMENT_BYTES = LogFile.HEADER_BYTES + 8;
   private static final int CELL_BYTES = 16;
 
+  /** The steady pace of cleaning packs about a tenth as many records anew. */
+  private static final int AMENDED_A_SECOND_IN_A_FLOOD = 6000;
+
   private static final int LISTED_AT_ONCE = 128;
 
   /** Room for a longer entry is not kept. */
@@ -113,6 +116,9 @@ public final class RecordStore implements Closeable {
   private final Compressor compressor;
   private ByteWriter entry = new ByteWriter(0);
   private ByteWriter part = new ByteWriter(0);
+  private long amended;
+  private long countedSinceNanos;
+  private boolean isFlooded;
 
   /** Keeps the compiler from dropping reads that are made only to fill the cache. */
   @SuppressWarnings("unused")
@@ -235,6 +241,7 @@ public final class RecordStore implements Closeable {
       Held held, ItemRecord record, List<Cell> changed, IntFunction<@Nullable Fields> coded)
       throws IOException {
     int ordinal = held.ordinal;
+    amended++;
     int marks = notes.marks(ordinal);
     int addedBytes = marks == 0 ? AMENDMENT_BYTES : 0;
     for (Cell cell : changed) {
@@ -487,8 +494,14 @@ public final class RecordStore implements Closeable {
 
   public void upkeep(long nowNanos) throws IOException {
     compressor.upkeep();
+    double seconds = (nowNanos - countedSinceNanos) / 1e9;
+    if (Math.abs(seconds) >= 1) {
+      isFlooded = amended > AMENDED_A_SECOND_IN_A_FLOOD * Math.abs(seconds) && !space.disk().isShort();
+      amended = 0;
+      countedSinceNanos = nowNanos;
+    }
     for (RecordLog log : logs.all()) {
-      log.upkeep(nowNanos);
+      log.upkeep(nowNanos, isFlooded);
     }
   }
 
