@@ -137,13 +137,13 @@ class CommitTickTest {
     for (int i = 0; i < 16; i++) {
       importInTurn(rows);
     }
-    assertThat(rowsASecond(rows, 1)).isBetween(1200, 3000);
+    assertThat(rowsASecond(rows, 1)).isBetween(1800, 4200);
     rounds.clear();
-    assertThat(rowsASecond(rows, 2)).isBetween(1200, 1600);
+    assertThat(rowsASecond(rows, 2)).isBetween(1800, 2200);
     assertThat(rounds.size() / 2).isLessThanOrEqualTo(35);
 
     searchesWait[0] = false;
-    assertThat(rowsASecond(rows, 2)).isBetween(1400, 2000);
+    assertThat(rowsASecond(rows, 2)).isBetween(2000, 2850);
     cluster.world.runFor(Duration.ofSeconds(3));
     assertThat(rowsASecond(rows, 2)).isGreaterThan(7000);
   }

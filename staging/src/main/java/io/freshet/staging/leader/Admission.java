@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
  * write that finds no room, or waits too long, is throttled: its sender keeps it, so nothing is
  * lost.
  *
- * <p>Past its {@link BacklogShares share} of the backlog, a queue of takedowns takes its turns with
- * the live writes. Within its share, a source's live writes pass while all others must wait.
+ * <p>Past its {@link Floors floor}, a queue of takedowns takes its turns with
+ * the live writes. Within its floor, a source's live writes pass while all others must wait.
  *
- * <p>An entry takes only what the {@link IndexWindows} have room for, if need be the start of a
+ * <p>An entry takes only what the {@link Window}s have room for, if need be the start of a
  * write.
  */
 final class Admission {
@@ -64,40 +64,8 @@ final class Admission {
 
   private static final int BYTES_AROUND_A_BATCH = 5;
 
-  /** An urgent write with no more has a queue apart from its source's floods. */
-  private static final int FEW_CHANGES = 16;
-
-  private static final int FEW_BYTES = 16 << 10;
-
   /** Takedowns that bring text go in pieces of this size, so that their share bounds them. */
   private static final int URGENT_PIECE = 1024;
-
-  private enum Kind {
-    ORDINARY,
-    /** They complete writes that were acknowledged, so a few go ahead of those that are not. */
-    PAYMENTS,
-    FEW_URGENT,
-    MANY_URGENT,
-    BANS
-  }
-
-  private record Queue(String source, Kind kind) {
-    static Queue of(WriteRequest request) {
-      Batch batch = request.getBatch();
-      if (spreadsBans(request)) {
-        return new Queue(request.getSource(), Kind.BANS);
-      }
-      boolean few = batch.getCount() <= FEW_CHANGES && batch.getChanges().size() <= FEW_BYTES;
-      Kind plain = request.getPaysDebts() ? Kind.PAYMENTS : Kind.ORDINARY;
-      return new Queue(
-          request.getSource(),
-          !isAllUrgent(request) ? plain : few ? Kind.FEW_URGENT : Kind.MANY_URGENT);
-    }
-
-    boolean isUrgent() {
-      return kind != Kind.ORDINARY && kind != Kind.PAYMENTS;
-    }
-  }
 
   /**
    * What the shard can take now.
@@ -105,13 +73,15 @@ final class Admission {
    * @param live whether a live write may go in its turn
    * @param early whether one that cannot may go all the same, if it is a ban's or within its share
    * @param paced whether a fan-out or a bulk job may use the paced room
-   * @param pacedRoom how many rows of those may go; the last request may overshoot it
+   * @param fanOutRoom and {@code bulkRoom} say how many rows of those may go. The last request may
+   *     overshoot that
    */
   record Gates(
       Predicate<WriteRequest> live,
       Predicate<WriteRequest> early,
       Predicate<WriteRequest> paced,
-      long pacedRoom) {}
+      long fanOutRoom,
+      long bulkRoom) {}
 
   /** One queue, bounded in bytes. An empty one takes any write. */
   private static final class Lane {
@@ -124,6 +94,14 @@ final class Admission {
           && gate.test(writes.element());
     }
 
+    long rowsUpTo(long limit) {
+      long rows = 0;
+      for (Iterator<Write> each = writes.iterator(); rows < limit && each.hasNext(); ) {
+        rows += each.next().batch().getCount();
+      }
+      return Math.min(rows, limit);
+    }
+
     Write take() {
       Write write = writes.remove();
       bytes -= write.bytes();
@@ -132,18 +110,18 @@ final class Admission {
   }
 
   private final LongSupplier laneBytes;
-  private final IndexWindows windows;
-  private final BacklogShares<Queue> shares = new BacklogShares<>();
+  private final Backlog backlog;
   private final Lane fanOut = new Lane();
   private final Lane bulk = new Lane();
 
   /** In the order of their turns. None is empty. */
-  private final LinkedHashMap<Queue, Lane> live = new LinkedHashMap<>();
+  private final LinkedHashMap<Sender, Lane> live = new LinkedHashMap<>();
 
   private long takes;
+  private long takenAtNanos;
 
-  Admission(LongSupplier laneBytes, IndexWindows windows) {
-    this.windows = windows;
+  Admission(LongSupplier laneBytes, Backlog backlog) {
+    this.backlog = backlog;
     this.laneBytes = laneBytes;
   }
 
@@ -157,12 +135,12 @@ final class Admission {
     Lane lane =
         batch.getBulk() && !spreadsBans(request)
             ? (batch.hasLinks() ? fanOut : bulk)
-            : live.computeIfAbsent(Queue.of(request), _ -> new Lane());
+            : live.computeIfAbsent(Sender.of(request), _ -> new Lane());
     long share =
         batch.getBulk()
             ? laneBytes.getAsLong()
             : laneBytes.getAsLong()
-                / live.keySet().stream().filter(queue -> queue.isUrgent() == allUrgent).count();
+                / live.keySet().stream().filter(sender -> sender.isUrgent() == allUrgent).count();
     if (!lane.writes.isEmpty() && lane.bytes + batch.getSerializedSize() > share) {
       return completedFuture(throttled("its queue is full"));
     }
@@ -178,18 +156,14 @@ final class Admission {
     return write.reply();
   }
 
-  /** Call it before each {@link #take}, once the last entry is applied. */
-  void backlogIs(long cut, long head) {
-    shares.backlogIs(cut, head);
-  }
-
   /**
    * The writes for the next entry. One that must wait holds up those behind it in its queue.
    *
    * @param mostBytes what they may come to
    */
-  List<Write> take(Gates gates, long mostBytes) {
+  List<Write> take(Gates gates, long mostBytes, long nowNanos) {
     takes++;
+    takenAtNanos = nowNanos;
     List<Write> taken = new ArrayList<>();
     long bytes = takeInTurns(taken, 0, mostBytes, write -> goesFirst(write.request(), gates));
     bytes = takeInTurns(taken, bytes, mostBytes, write -> goesInTurn(write, gates));
@@ -199,12 +173,12 @@ final class Admission {
       bytes += light.bytes();
     }
     // One paced request may go even into a full entry, so that bulk keeps a small share.
-    long room = gates.pacedRoom();
     Predicate<Write> paced = write -> gates.paced().test(write.request()) && hasRoom(write);
     for (Lane lane : List.of(fanOut, bulk)) {
+      long room = lane.equals(bulk) ? gates.bulkRoom() : gates.fanOutRoom();
       while (room > 0 && lane.mayGo(paced, mostBytes - bytes)) {
         taken.add(lane.take());
-        windows.took(taken.getLast().batch(), taken.getLast().work());
+        backlog.take(taken.getLast().request(), taken.getLast().work(), false, nowNanos);
         bytes += taken.getLast().bytes();
         room = bytes < FULL_ENTRY_BYTES ? room - taken.getLast().batch().getCount() : 0;
       }
@@ -213,23 +187,19 @@ final class Admission {
   }
 
   private boolean goesFirst(WriteRequest request, Gates gates) {
-    Queue queue = Queue.of(request);
-    return switch (queue.kind()) {
-      case ORDINARY -> false;
-      case PAYMENTS -> shares.hasRoomForPayments(queue) && gates.early().test(request);
-      case FEW_URGENT, MANY_URGENT -> shares.hasUrgentRoom(queue);
-      case BANS -> shares.hasRoomForBans() && gates.early().test(request);
-    };
+    Sender sender = Sender.of(request);
+    boolean isTakedown = sender.isUrgent() && sender.kind() != Sender.Kind.BANS;
+    return backlog.floors().goesFirst(sender) && (isTakedown || gates.early().test(request));
   }
 
   private boolean goesInTurn(Write write, Gates gates) {
     return !spreadsBans(write.request())
         && gates.live().test(write.request())
-        && (hasRoom(write) || (onlyHides(write) && !windows.of(write.batch()).isLate()));
+        && (hasRoom(write) || (onlyHides(write) && !backlog.isLate(takenAtNanos)));
   }
 
   private boolean hasRoom(Write write) {
-    return windows.of(write.batch()).admits(write.work());
+    return backlog.windowOf(write.batch()).admits(write.work());
   }
 
   /** The index does little for such takedowns and deletes, whatever their items hold. */
@@ -241,14 +211,14 @@ final class Admission {
   private long takeInTurns(
       List<Write> taken, long bytesBefore, long mostBytes, Predicate<Write> gate) {
     long bytes = bytesBefore;
-    Deque<Queue> turns = new ArrayDeque<>(live.keySet());
+    Deque<Sender> turns = new ArrayDeque<>(live.keySet());
     while (!turns.isEmpty() && bytes < FULL_ENTRY_BYTES) {
-      Queue queue = turns.remove();
-      if (requireNonNull(live.get(queue)).mayGo(gate, mostBytes - bytes)) {
-        taken.add(serve(queue, this::startThatFits));
+      Sender sender = turns.remove();
+      if (requireNonNull(live.get(sender)).mayGo(gate, mostBytes - bytes)) {
+        taken.add(serve(sender, this::startThatFits, false));
         bytes += taken.getLast().bytes();
-        if (live.containsKey(queue)) {
-          turns.add(queue);
+        if (live.containsKey(sender)) {
+          turns.add(sender);
         }
       }
     }
@@ -257,59 +227,46 @@ final class Admission {
 
   /** A write that could not go in its turn, and is within its source's share; null if none is. */
   private @Nullable Write takeLight(Gates gates, long freeBytes) {
-    for (Map.Entry<Queue, Lane> waiting : live.entrySet()) {
-      Queue queue = waiting.getKey();
+    for (Map.Entry<Sender, Lane> waiting : live.entrySet()) {
+      Sender sender = waiting.getKey();
       Write next = waiting.getValue().writes.element();
-      if (!queue.isUrgent()
+      if (!sender.isUrgent()
           && waiting.getValue().mayGo(write -> gates.early().test(write.request()), freeBytes)
-          && shares.isWithinShare(
-              queue, next.batch(), windows.of(next.batch()).nearlyFits(next.work()))) {
-        shares.letPass(queue, next.batch());
-        return serve(queue, UnaryOperator.identity());
+          && backlog.floors().mayPass(
+              sender, next.batch(), backlog.windowOf(next.batch()).nearlyFits(next.work()))) {
+        return serve(sender, UnaryOperator.identity(), true);
       }
     }
     return null;
   }
 
   private Write startThatFits(Write write) {
-    IndexWindow window = windows.of(write.batch());
+    Window window = backlog.windowOf(write.batch());
     return window.fitsWhole(write.work()) || onlyHides(write)
         ? write
-        : WriteStart.of(write, window, isAllUrgent(write.request()) ? URGENT_PIECE : FEW_CHANGES);
+        : WriteStart.of(write, window, isAllUrgent(write.request()) ? URGENT_PIECE : Sender.FEW_CHANGES);
   }
 
   /** A queue that is served goes to the end of the line. */
-  private Write serve(Queue queue, UnaryOperator<Write> part) {
-    Lane lane = requireNonNull(live.remove(queue));
+  private Write serve(Sender sender, UnaryOperator<Write> part, boolean passes) {
+    Lane lane = requireNonNull(live.remove(sender));
     Write write = part.apply(lane.take());
-    windows.took(write.batch(), write.work());
+    backlog.take(write.request(), write.work(), passes, takenAtNanos);
     if (!lane.writes.isEmpty()) {
-      live.put(queue, lane);
-    }
-    switch (queue.kind()) {
-      case PAYMENTS -> shares.tookPayments(queue, write.batch());
-      case ORDINARY -> shares.tookOrdinary(queue, write.batch());
-      case FEW_URGENT, MANY_URGENT -> shares.tookUrgent(queue, write.batch());
-      case BANS -> shares.tookBans(queue, write.batch());
+      live.put(sender, lane);
     }
     return write;
   }
 
-  /** How many rows of fan-outs and bulk jobs wait, counted up to a limit. */
-  long pacedRows(long limit) {
-    long rows = 0;
-    for (Lane lane : List.of(fanOut, bulk)) {
-      for (Iterator<Write> writes = lane.writes.iterator(); rows < limit && writes.hasNext(); ) {
-        rows += writes.next().batch().getCount();
-      }
-    }
-    return Math.min(rows, limit);
+  /** How many rows of fan-outs and bulk jobs wait that have room. */
+  long pacedRows(Gates gates) {
+    return fanOut.rowsUpTo(gates.fanOutRoom()) + bulk.rowsUpTo(gates.bulkRoom());
   }
 
   /** Whether a ban waits that has more items here than its first round reached. */
   boolean hasLargeBanWaiting() {
-    for (Map.Entry<Queue, Lane> waiting : live.entrySet()) {
-      if (waiting.getKey().kind() == Kind.BANS) {
+    for (Map.Entry<Sender, Lane> waiting : live.entrySet()) {
+      if (waiting.getKey().kind() == Sender.Kind.BANS) {
         return waiting.getValue().writes.stream().anyMatch(write -> write.batch().getBulk());
       }
     }
@@ -318,10 +275,6 @@ final class Admission {
 
   boolean hasFanOutWaiting() {
     return !fanOut.writes.isEmpty();
-  }
-
-  boolean hasBulkWaiting() {
-    return !bulk.writes.isEmpty() || !fanOut.writes.isEmpty();
   }
 
   /**

@@ -9,11 +9,17 @@ import java.time.Duration;
  * cold code and cold caches.
  */
 final class BulkRate {
-  /** Stopping would starve a job on a cluster that is always busy. */
-  static final double LEAST_ROWS_A_SECOND = 1400;
+  /**
+   * Stopping would starve a job on a cluster that is always busy. At this rate a full shard gets a
+   * new value for each item in about an hour.
+   */
+  private static final double LEAST_ROWS_A_SECOND = 2000;
 
-  /** A search waits for the slowest of all shards, and a job gets this much from each of them. */
-  private static final double MOST_BESIDE_MANY_SEARCHES = 4000;
+  /** A search waits for the slowest of all shards, so a job gets only this for each core. */
+  private static final double MOST_BESIDE_MANY_SEARCHES = 2000;
+
+  /** An assembler that has stopped no longer says that its straggler has caught up. */
+  private static final Duration STRAGGLER_MEMORY = Duration.ofSeconds(1);
 
   // What a period does to the rate. One report of waits may be a pause, so it counts for less.
   private static final double FIRST_CUT = 0.75;
@@ -30,6 +36,7 @@ final class BulkRate {
   /** Credit for about a tick can be saved up. */
   private static final Duration BURST = Duration.ofMillis(60);
 
+  private final double besideManySearches;
   private double rowsASecond = Double.POSITIVE_INFINITY;
   private double growth = MOST_GROWTH;
   private boolean searchesWaited;
@@ -38,8 +45,11 @@ final class BulkRate {
   private long creditedAtNanos;
   private long periodStartNanos;
   private long rowsInPeriod;
+  private long stragglerUntilNanos;
 
-  BulkRate(long nowNanos) {
+  BulkRate(int cores, long nowNanos) {
+    besideManySearches = MOST_BESIDE_MANY_SEARCHES * Math.max(2, cores);
+    stragglerUntilNanos = nowNanos;
     periodStartNanos = nowNanos;
     creditedAtNanos = nowNanos;
     tookAtNanos = nowNanos;
@@ -68,19 +78,31 @@ final class BulkRate {
       rowsASecond *= growth;
     }
     if (searches != Crowding.Searches.FEW) {
-      rowsASecond = Math.min(rowsASecond, MOST_BESIDE_MANY_SEARCHES);
+      rowsASecond = Math.min(rowsASecond, besideManySearches);
     }
     searchesWaited = searchesWait;
     periodStartNanos = nowNanos;
     rowsInPeriod = 0;
   }
 
-  boolean isLimited() {
+  /**
+   * Bulk rows wait for a search replica that has just fallen behind. Says whether this ends a wait.
+   */
+  boolean noteStraggler(boolean hasOne, long nowNanos) {
+    boolean waited = stragglerUntilNanos - nowNanos > 0;
+    stragglerUntilNanos = nowNanos + (hasOne ? STRAGGLER_MEMORY.toNanos() : 0);
+    return waited && !hasOne;
+  }
+
+  private boolean isLimited() {
     return Double.isFinite(rowsASecond);
   }
 
   /** How many rows may go now. */
   long room(long nowNanos) {
+    if (stragglerUntilNanos - nowNanos > 0) {
+      return 0;
+    }
     if (!isLimited()) {
       return Long.MAX_VALUE;
     }

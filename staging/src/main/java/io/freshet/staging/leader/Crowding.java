@@ -25,8 +25,8 @@ public final class Crowding {
   /** Until the next report is due, if there is one. */
   private static final Duration MEMORY = PERIOD.plusMillis(50);
 
-  /** For one period. A search makes a call to rank, and often another for its hits. */
-  private static final int MANY_CALLS = 250;
+  /** For one period and one core. A search makes a call to rank, and often another for its hits. */
+  private static final int MANY_CALLS = 125;
 
   /** The weight of one period in the mean of the calls, so that a burst is not a crowd. */
   private static final double WEIGHT = 0.25;
@@ -67,10 +67,11 @@ public final class Crowding {
    */
   public void report(long calls, boolean waited) {
     meanCalls += WEIGHT * (calls - meanCalls);
+    boolean areMany = meanCalls > MANY_CALLS * Math.max(2, env.workers().cores());
     ClusterMap map = cluster.map();
-    if ((waited || meanCalls > MANY_CALLS) && map != null) {
+    if ((waited || areMany) && map != null) {
       Crowded crowd =
-          Crowded.newBuilder().setAreMany(meanCalls > MANY_CALLS).setWaited(waited).build();
+          Crowded.newBuilder().setAreMany(areMany).setWaited(waited).build();
       map.placements().stream()
           .filter(shard -> shard.search().contains(env.self()))
           .flatMap(shard -> shard.staging().stream())

@@ -1,5 +1,6 @@
 package io.freshet.staging.leader;
 
+import java.util.function.LongUnaryOperator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
@@ -47,6 +48,22 @@ record IndexWork(Multiset<Integer> units, Set<Integer> dearKinds) {
         units.elementSet().stream()
             .filter(kind -> isDear(kind, configuration))
             .collect(Collectors.toSet()));
+  }
+
+  /** The most units that so many of its changes can have had, whichever they were. */
+  Multiset<Integer> mostOf(long changes, long count) {
+    return scaled(each -> each * changes / Math.clamp(count, 1, each));
+  }
+
+  /** The units of so many of its changes, if they were a fair sample. */
+  Multiset<Integer> shareOf(long changes, long count) {
+    return scaled(each -> each * changes / Math.max(1, count));
+  }
+
+  private Multiset<Integer> scaled(LongUnaryOperator scale) {
+    Multiset<Integer> scaled = HashMultiset.create();
+    units.forEachEntry((kind, all) -> scaled.add(kind, (int) Math.min(all, scale.applyAsLong(all))));
+    return scaled;
   }
 
   static int kindOf(Change change) {

@@ -7,8 +7,6 @@ import java.time.Duration;
  * on a shard that is overloaded it would crawl behind the flood that keeps refilling the backlog.
  */
 final class RightOfWay {
-  private static final Duration LATE = Duration.ofSeconds(1);
-
   /** Once the flood is held back the cut is prompt again, but only for as long as it is. */
   private static final Duration REMEMBERED = Duration.ofSeconds(5);
 
@@ -31,10 +29,9 @@ final class RightOfWay {
 
   /**
    * @param banWaits for the log, or for the cut
-   * @param lagNanos the age of the oldest change that is not in the cut
    */
-  void note(boolean banWaits, long lagNanos, long nowNanos) {
-    if (lagNanos > LATE.toNanos()) {
+  void note(boolean banWaits, boolean isLate, long nowNanos) {
+    if (isLate) {
       lateUntilNanos = nowNanos + REMEMBERED.toNanos();
     }
     if (banWaits) {

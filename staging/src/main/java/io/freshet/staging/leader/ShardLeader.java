@@ -65,13 +65,11 @@ public final class ShardLeader {
   private final Shard shard;
   private final UnreadWrites unread;
   private final Admission admission;
-  private final Pacer pacer;
-  private final IndexWindows windows;
+  private final Backlog backlog;
   private final RightOfWay rightOfWay;
   private final AssemblerChoice assemblerChoice;
   private final BulkRate bulkRate;
   private final LoadWatch load;
-  private final LargeBacklog largeBacklog = new LargeBacklog();
   private final LateCopies lateCopies = new LateCopies();
   private final OldestUnspread oldestUnspread;
   private final CommitTick commitTick;
@@ -119,14 +117,12 @@ public final class ShardLeader {
     this.unread = new UnreadWrites(shard, laneBytes);
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(() -> Cadence.of(env.workers()), electedAtNanos);
-    this.pacer = new Pacer(electedAtNanos);
     this.rightOfWay = new RightOfWay(electedAtNanos);
-    this.windows =
-        new IndexWindows(
-            IndexWindows.shardsPerNode(requireNonNull(cluster.map()), number), electedAtNanos);
-    this.admission = new Admission(laneBytes, windows);
+    this.backlog =
+        new Backlog(Limits.of(env, requireNonNull(cluster.map()), number), electedAtNanos);
+    this.admission = new Admission(laneBytes, backlog);
     this.assemblerChoice = new AssemblerChoice(env.self(), electedAtNanos);
-    this.bulkRate = new BulkRate(electedAtNanos);
+    this.bulkRate = new BulkRate(env.workers().cores(), electedAtNanos);
     this.load = new LoadWatch(shard.livingRows(), electedAtNanos);
     this.cutProofs =
         new CutProofs(
@@ -217,9 +213,9 @@ public final class ShardLeader {
     if (report.getHasStraggler()) {
       load.heldBack(env.loop().nanoTime());
     }
-    boolean resumesBulk = pacer.noteStraggler(report.getHasStraggler(), env.loop().nanoTime());
+    boolean resumesBulk = bulkRate.noteStraggler(report.getHasStraggler(), env.loop().nanoTime());
     if (report.hasIsIndexing()) {
-      windows.heard(report.getIsIndexing());
+      backlog.heard(report.getIsIndexing());
     }
     assemblerChoice.heard(cut > released);
     released = Math.max(released, cut);
@@ -237,13 +233,9 @@ public final class ShardLeader {
    */
   public void indexed(long sequence) {
     if (sequence > indexed) {
-      windows.heard(/* cutCanMove= */ true);
+      backlog.heard(/* canMove= */ true);
       indexed = sequence;
-      boolean windowBinds =
-          admission.hasFanOutWaiting()
-              || (admission.hasBulkWaiting()
-                  && bulkRate.room(env.loop().nanoTime()) >= pacer.bulkRoom());
-      pacer.released(sequence, windowBinds, env.loop().nanoTime());
+      backlog.cutIs(sequence, env.loop().nanoTime());
       proposeNext();
     }
   }
@@ -252,8 +244,8 @@ public final class ShardLeader {
     long now = env.loop().nanoTime();
     admission.expire(now);
     cutProofs.tick();
-    windows.tick(shard.sequence() > paced());
-    bulkRate.adjust(crowding.of(number), pacer.isBesideLive(now), now);
+    backlog.tick();
+    bulkRate.adjust(crowding.of(number), backlog.targets().isBesideLive(now), now);
     links.step();
     proposeNext();
     assemblerChoice.tick(shard.sequence() > released, now);
@@ -336,45 +328,22 @@ public final class ShardLeader {
     return Math.max(indexed, headWhenElected);
   }
 
-  private long lagNanos() {
-    return paced() >= shard.sequence()
-        ? 0
-        : env.loop().nanoTime() - shard.changes().appliedAtNanos(paced() + 1);
-  }
-
   private void proposeNext() {
     if (proposing || resigned || !leads(replica)) {
       return;
     }
-    long backlog = shard.sequence() - paced();
-    windows.backlogIs(paced(), shard.sequence(), env.loop().nanoTime());
+    long now = env.loop().nanoTime();
+    backlog.cutIs(paced(), now);
     rightOfWay.note(
-        admission.hasLargeBanWaiting() || largeBanThrough > paced(),
-        lagNanos(),
-        env.loop().nanoTime());
-    boolean open =
-        Pacer.admitsLive(backlog - pacer.extraBulkRows(), lagNanos())
-            && !rightOfWay.belongsToBan(env.loop().nanoTime())
-            && !shard.isBehindOnWriteBack();
-    long bulkRoom = !env.has(Defence.BULK_PACING) ? Long.MAX_VALUE : open ? bulkRoom() : 0;
-    if (waitsForTick(bulkRoom)) {
+        admission.hasLargeBanWaiting() || largeBanThrough > paced(), backlog.isLate(now), now);
+    Admission.Gates gates = gates(now);
+    if (waitsForTick(admission.pacedRows(gates))) {
       return;
     }
     Configuration newer = newerConfiguration();
     ByteString configuration = newer == null ? ByteString.EMPTY : newer.encode();
-    admission.backlogIs(paced(), shard.sequence());
-    boolean holdsLarge = largeBacklog.isFull(paced());
-    Predicate<WriteRequest> unheld = request -> !(holdsLarge && largeBacklog.mayAddTo(request));
-    Admission.Gates gates =
-        new Admission.Gates(
-            open || !env.has(Defence.BULK_PACING) ? unheld : _ -> false,
-            request ->
-                !(holdsLarge && largeBacklog.mayRewrite(request))
-                    && !shard.isFarBehindOnWriteBack(),
-            unheld.and(request -> request.getBatch().hasLinks() || !links.isFull()),
-            bulkRoom);
     List<Admission.Write> writes =
-        admission.take(gates, Admission.MOST_BYTES - configuration.size());
+        admission.take(gates, Admission.MOST_BYTES - configuration.size(), now);
     if (writes.isEmpty() && newer == null && !shard.awaitsUpgrade()) {
       return;
     }
@@ -405,7 +374,7 @@ public final class ShardLeader {
                 refuse(writes, Futures.cause(failure));
               } else {
                 commitTimes.endedSince(proposedAt);
-                acknowledge(writes, decisions, shard.sequence() - before, proposedAt);
+                acknowledge(writes, decisions, shard.sequence() - before);
                 cutProofs.committed(shard.sequence(), proposedAt);
                 // In a task of its own, so that the writes already queued on the loop join the next
                 // entry.
@@ -419,18 +388,25 @@ public final class ShardLeader {
     return !request.getBatch().getBulk() && request.getUrgent() == 0;
   }
 
-  /** A fan-out carries a live change, so it does not yield to searches. */
-  private long bulkRoom() {
-    if (admission.hasFanOutWaiting()) {
-      return pacer.fanOutRoom();
-    }
-    long now = env.loop().nanoTime();
-    return pacer.awaitsStraggler(now) ? 0 : Math.min(pacer.bulkRoom(), bulkRate.room(now));
+  private Admission.Gates gates(long nowNanos) {
+    boolean isOpen =
+        !backlog.isStuck(nowNanos)
+            && !rightOfWay.belongsToBan(nowNanos)
+            && !shard.isBehindOnWriteBack();
+    boolean isPaced = env.has(Defence.BULK_PACING);
+    long fanOutRoom = isOpen ? backlog.roomInAnEntry(Flow.FAN_OUTS) : 0;
+    long bulkRoom = isOpen ? Math.min(backlog.roomInAnEntry(Flow.BULK), bulkRate.room(nowNanos)) : 0;
+    return new Admission.Gates(
+        request -> (isOpen || !isPaced) && !backlog.holdsAsLarge(request),
+        request -> !backlog.holdsAsRewrite(request) && !shard.isFarBehindOnWriteBack(),
+        request ->
+            !backlog.holdsAsLarge(request) && (request.getBatch().hasLinks() || !links.isFull()),
+        isPaced ? fanOutRoom : Long.MAX_VALUE,
+        isPaced ? bulkRoom : Long.MAX_VALUE);
   }
 
-  private boolean waitsForTick(long bulkRoom) {
+  private boolean waitsForTick(long pacedRows) {
     long now = env.loop().nanoTime();
-    long pacedRows = admission.pacedRows(bulkRoom);
     if (pacedRows > 0) {
       commitTick.mayTakePaced(pacedRows, admission.hasFanOutWaiting(), now);
     }
@@ -456,9 +432,10 @@ public final class ShardLeader {
   private void acknowledge(
       List<Admission.Write> writes,
       List<ByteString> decisions,
-      long applied,
-      long proposedAtNanos) {
-    long bulkRows = 0;
+      long applied) {
+    for (int i = 0; i < writes.size(); i++) {
+      backlog.applied(shard.sequence(), shard.changesOfBatch(i), shard.surplusOfBatch(i));
+    }
     boolean urgent = false;
     for (int i = 0; i < writes.size(); i++) {
       Admission.Write write = writes.get(i);
@@ -467,11 +444,6 @@ public final class ShardLeader {
         continue;
       }
       load.took(write.batch(), shard.livingRows(), env.loop().nanoTime());
-      largeBacklog.took(write.request(), shard.surplusOfBatch(i), shard.sequence());
-      if (write.batch().hasSplit()) {
-        // The live writes that it must leave room for are those of the node's other shards.
-        pacer.tookLive(env.loop().nanoTime());
-      }
       write
           .reply()
           .complete(
@@ -482,21 +454,17 @@ public final class ShardLeader {
       urgent |= write.request().getUrgent() > 0;
       if (write.batch().getBulk()) {
         largeBanThrough = write.request().getUrgent() > 0 ? shard.sequence() : largeBanThrough;
-        bulkRows += write.batch().getCount();
         bulkRate.took(write.batch().hasLinks() ? 0 : write.batch().getCount());
-      } else {
-        pacer.tookLive(env.loop().nanoTime());
       }
     }
     if (applied > 0) {
-      // Rows that changed nothing give the index no work, and would never be released.
-      pacer.took(shard.sequence(), Math.min(bulkRows, applied), proposedAtNanos);
       notifyAssembler(urgent);
       links.step();
     }
   }
 
   private void refuse(List<Admission.Write> writes, Throwable cause) {
+    writes.forEach(_ -> backlog.applied(shard.sequence(), 0, 0));
     for (Admission.Write write : writes) {
       if (cause instanceof NotLeaderException) {
         write.reply().complete(redirect());

@@ -25,7 +25,7 @@ final class WriteStart {
    *
    * @param leastChanges so many go in any case
    */
-  static Write of(Write whole, IndexWindow window, int leastChanges) {
+  static Write of(Write whole, Window window, int leastChanges) {
     Multiset<Integer> units = HashMultiset.create();
     long trialRoom = window.trialRoom();
     ByteReader in = new ByteReader(whole.batch().getChanges());

@@ -88,6 +88,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
 
   private boolean linksUpgraded;
   private long[] surplusByBatch = new long[0];
+  private long[] changesByBatch = new long[0];
   private boolean closed;
   private long appliedIndex;
   private long items;
@@ -248,6 +249,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     return surplusByBatch[batch];
   }
 
+  /** How many sequences a batch of the last entry took. */
+  public long changesOfBatch(int batch) {
+    return changesByBatch[batch];
+  }
+
   /** The row with every value; {@link Row#EMPTY} if there is none. */
   public Row wholeRow(ItemId id) {
     return rows.get(id).whole();
@@ -339,9 +345,11 @@ public final class Shard implements StateMachine<List<ByteString>> {
     Conflicts conflicts = new Conflicts();
     Rewrites rewrites = new Rewrites(rows, edition);
     surplusByBatch = new long[entry.getBatchesCount()];
+    changesByBatch = new long[entry.getBatchesCount()];
     List<ByteString> decisions = new ArrayList<>(entry.getBatchesCount());
     for (Batch batch : entry.getBatchesList()) {
       long surplusBefore = rows.surplusBytes();
+      long sequenceBefore = sequence();
       if (batch.hasSplit()) {
         new SplitApplier(this, now).apply(batch.getSplit());
         rows.shrinkTo(budget);
@@ -364,6 +372,7 @@ public final class Shard implements StateMachine<List<ByteString>> {
         letters.apply(batch.getLetters(), out);
       }
       surplusByBatch[decisions.size()] = rows.surplusBytes() - surplusBefore;
+      changesByBatch[decisions.size()] = sequence() - sequenceBefore;
       decisions.add(out.toByteString());
     }
     appliedIndex = index;

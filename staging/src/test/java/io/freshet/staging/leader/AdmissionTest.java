@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Admission admission = new Admission(() -> 1000, new IndexWindows(1, 0));
+  private final Backlog backlog = new Backlog(Limits.of(2, 1L << 31, 1), 0);
+  private final Admission admission = new Admission(() -> 1000, backlog);
+  private long head;
 
   private CompletableFuture<WriteReply> offer(String source, boolean bulk, int count, int urgent) {
     Batch batch =
@@ -28,14 +30,16 @@ class AdmissionTest {
         0);
   }
 
+  /** Takes an entry's writes, and applies all their changes. */
   private List<String> take(boolean liveOpen, long bulkRoom) {
-    return admission
-        .take(
-            new Admission.Gates(_ -> liveOpen, _ -> true, _ -> true, bulkRoom),
-            Admission.MOST_BYTES)
-        .stream()
-        .map(write -> write.request().getSource())
-        .toList();
+    List<Admission.Write> writes =
+        admission.take(
+            new Admission.Gates(_ -> liveOpen, _ -> true, _ -> true, bulkRoom, bulkRoom),
+            Admission.MOST_BYTES,
+            0);
+    writes.forEach(write -> head += write.batch().getCount());
+    writes.forEach(write -> backlog.applied(head, write.batch().getCount(), 0));
+    return writes.stream().map(write -> write.request().getSource()).toList();
   }
 
   @Test
@@ -57,7 +61,6 @@ class AdmissionTest {
     offer("texts", false, 5000, 0);
     admission.offer(payment, IndexWork.NONE, 0);
     assertThat(take(false, 0)).containsExactly("captions");
-    admission.backlogIs(0, 10);
 
     admission.offer(payment, IndexWork.NONE, 0);
     assertThat(take(false, 0)).isEmpty();
@@ -80,7 +83,6 @@ class AdmissionTest {
   void urgentWritesPastTheirShareOfTheBacklogTakeTurnsWithLiveOnes() {
     offer("uploads", false, 5000, 5000);
     assertThat(take(false, 0)).containsExactly("uploads");
-    admission.backlogIs(0, 5000);
 
     offer("uploads", false, 100, 100);
     offer("purge", false, 100, 100);
@@ -88,11 +90,10 @@ class AdmissionTest {
     offer("uploads", false, 100, 100);
     offer("catalog", false, 10, 0);
     assertThat(take(true, 0)).containsExactly("uploads", "catalog", "uploads");
-    admission.backlogIs(0, 5310);
 
     offer("uploads", false, 100, 100);
     assertThat(take(false, 0)).isEmpty();
-    admission.backlogIs(5000, 5310);
+    backlog.cutIs(5000, 0);
     assertThat(take(false, 0)).containsExactly("uploads");
   }
 
@@ -117,7 +118,7 @@ class AdmissionTest {
     }
     assertThat(take(true, 0)).isEmpty();
     assertThat(take(true, 200)).hasSize(2);
-    assertThat(admission.hasBulkWaiting()).isTrue();
+    assertThat(take(true, 1000)).hasSize(3);
   }
 
   @Test
@@ -145,24 +146,5 @@ class AdmissionTest {
     assertThat(reply).isNotDone();
     admission.expire(Duration.ofMillis(1300).toNanos());
     assertThat(reply.join().getThrottled()).isNotEmpty();
-  }
-
-  @Test
-  void theBulkWindowFollowsWhatTheIndexCanTake() {
-    Pacer pacer = new Pacer(0);
-    long sequence = 0;
-    for (long nanosPerRow : List.of(5_000L, 50_000L)) {
-      long lag = 0;
-      for (int cycle = 0; cycle < 100; cycle++) {
-        long start = sequence;
-        for (long rows = pacer.bulkRoom(); rows > 0; rows = pacer.bulkRoom()) {
-          sequence += rows;
-          pacer.took(sequence, rows, 0);
-        }
-        lag = (sequence - start) * nanosPerRow;
-        pacer.released(sequence, true, lag);
-      }
-      assertThat(Duration.ofNanos(lag)).isBetween(Duration.ofMillis(35), Duration.ofMillis(40));
-    }
   }
 }
