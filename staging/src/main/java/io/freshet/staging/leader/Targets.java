@@ -10,7 +10,7 @@ final class Targets {
   static final Duration LIVE = Duration.ofSeconds(1);
 
   /** A quiet round is taken to be twice the shortest. Paced work may add this to it. */
-  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(Integer.getInteger("t.added", 30));
+  private static final Duration ADDED_BESIDE_LIVE = Duration.ofMillis(35);
 
   // These are on top of the shortest round.
   private static final Duration MOST_BESIDE_LIVE = Duration.ofMillis(150);

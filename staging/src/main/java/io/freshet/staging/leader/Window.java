@@ -22,10 +22,10 @@ final class Window {
   private static final int TRIAL_IN_AN_OUTAGE = 10_000;
 
   /** Paced work is always there, so its whole trial would be in front of every live write. */
-  private static final int MOST_PACED_TRIAL = Integer.getInteger("t.trial", 512);
+  private static final int MOST_PACED_TRIAL = 512;
 
   /** In parts, paced work keeps every stage busy, and a live write waits behind only one part. */
-  private static final int ENTRIES_A_WINDOW = Integer.getInteger("t.parts", 3);
+  private static final int ENTRIES_A_WINDOW = 3;
 
   private final boolean isPaced;
   private final int largestTrial;

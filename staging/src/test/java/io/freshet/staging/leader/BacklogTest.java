@@ -31,7 +31,7 @@ class BacklogTest {
       round = ROUND.plusNanos(each == 0 ? 0 : 1000 * microsARow * fillWindow(REQUEST));
       release(round);
     }
-    assertThat(round).isBetween(Duration.ofMillis(35), Duration.ofMillis(55));
+    assertThat(round).isBetween(Duration.ofMillis(40), Duration.ofMillis(60));
   }
 
   @Test

@@ -76,7 +76,7 @@ final class MergeChoice {
     mostDocs = Math.clamp(heapBytes / HEAP_BYTES_PER_DOC, DOCS_ON_ANY_HEAP, MOST_DOCS);
     mostBytes = Math.max(MOST_BYTES, bytesOf(all) / MOST_LARGEST_SEGMENTS);
     full = all.size() - notFull(all).size();
-    spare = !fillsOverlays ? 0 : areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : Integer.getInteger("t.spare", MORE_SEGMENTS_IN_A_FLOOD);
+    spare = !fillsOverlays ? 0 : areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : MORE_SEGMENTS_IN_A_FLOOD;
   }
 
   private static boolean areHardlyReplaced(List<Segment> segments) {
