@@ -400,7 +400,8 @@ public final class Row {
 
     int summary() {
       int flags = flags();
-      int marks = (flags & Cell.HAS_MARKS) == 0 ? 0 : Cell.flagsOfMarks(new ByteReader(bytes, body));
+      int marks =
+          (flags & Cell.HAS_MARKS) == 0 ? 0 : Cell.flagsOfMarks(new ByteReader(bytes, body));
       return flags
           | ((marks & Marks.HAS_EARLIER) != 0 ? HAS_EARLIER : 0)
           | ((marks & Marks.WITHDRAWN) != 0 ? HAS_WITHDRAWN : 0);

@@ -29,11 +29,10 @@ import org.jspecify.annotations.Nullable;
  * write that finds no room, or waits too long, is throttled: its sender keeps it, so nothing is
  * lost.
  *
- * <p>Past its {@link Floors floor}, a queue of takedowns takes its turns with
- * the live writes. Within its floor, a source's live writes pass while all others must wait.
+ * <p>Past its {@link Floors floor}, a queue of takedowns takes its turns with the live writes.
+ * Within its floor, a source's live writes pass while all others must wait.
  *
- * <p>An entry takes only what the {@link Window}s have room for, if need be the start of a
- * write.
+ * <p>An entry takes only what the {@link Window}s have room for, if need be the start of a write.
  */
 final class Admission {
   /** A request and its reply. */
@@ -232,8 +231,10 @@ final class Admission {
       Write next = waiting.getValue().writes.element();
       if (!sender.isUrgent()
           && waiting.getValue().mayGo(write -> gates.early().test(write.request()), freeBytes)
-          && backlog.floors().mayPass(
-              sender, next.batch(), backlog.windowOf(next.batch()).nearlyFits(next.work()))) {
+          && backlog
+              .floors()
+              .mayPass(
+                  sender, next.batch(), backlog.windowOf(next.batch()).nearlyFits(next.work()))) {
         return serve(sender, UnaryOperator.identity(), true);
       }
     }
@@ -244,7 +245,8 @@ final class Admission {
     Window window = backlog.windowOf(write.batch());
     return window.fitsWhole(write.work()) || onlyHides(write)
         ? write
-        : WriteStart.of(write, window, isAllUrgent(write.request()) ? URGENT_PIECE : Sender.FEW_CHANGES);
+        : WriteStart.of(
+            write, window, isAllUrgent(write.request()) ? URGENT_PIECE : Sender.FEW_CHANGES);
   }
 
   /** A queue that is served goes to the end of the line. */

@@ -16,7 +16,8 @@ import java.util.Map;
 /**
  * The one ledger of what a shard has admitted, and search does not show yet. A write is charged by
  * estimate when it is taken, corrected when it has been applied, and paid when the cut passes it.
- * The {@link Window}s, the {@link Floors} and the bound on large values are sums over these charges.
+ * The {@link Window}s, the {@link Floors} and the bound on large values are sums over these
+ * charges.
  */
 final class Backlog {
   /**

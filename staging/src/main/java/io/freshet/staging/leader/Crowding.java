@@ -70,8 +70,7 @@ public final class Crowding {
     boolean areMany = meanCalls > MANY_CALLS * Math.max(2, env.workers().cores());
     ClusterMap map = cluster.map();
     if ((waited || areMany) && map != null) {
-      Crowded crowd =
-          Crowded.newBuilder().setAreMany(areMany).setWaited(waited).build();
+      Crowded crowd = Crowded.newBuilder().setAreMany(areMany).setWaited(waited).build();
       map.placements().stream()
           .filter(shard -> shard.search().contains(env.self()))
           .flatMap(shard -> shard.staging().stream())

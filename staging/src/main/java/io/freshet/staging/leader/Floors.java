@@ -42,7 +42,9 @@ final class Floors {
     inTurn += hasPassed || sender.isUrgent() || sender.kind() == Sender.Kind.PACED ? 0 : bytes;
   }
 
-  /** Whether the sender's next write goes ahead of its turn. One with nothing waiting always does. */
+  /**
+   * Whether the sender's next write goes ahead of its turn. One with nothing waiting always does.
+   */
   boolean goesFirst(Sender sender) {
     return switch (sender.kind()) {
       case ORDINARY, PACED -> false;
@@ -53,8 +55,8 @@ final class Floors {
   }
 
   /**
-   * Whether an ordinary write may pass a full window. Such writes may add half as much again as went
-   * in turn. A flood has had more than its part of that.
+   * Whether an ordinary write may pass a full window. Such writes may add half as much again as
+   * went in turn. A flood has had more than its part of that.
    *
    * @param isShown whether the index has shown that it can serve so much more of such work
    */

@@ -1,6 +1,5 @@
 package io.freshet.staging.leader;
 
-import java.util.function.LongUnaryOperator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
@@ -12,6 +11,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.wire.Batch;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -62,7 +62,8 @@ record IndexWork(Multiset<Integer> units, Set<Integer> dearKinds) {
 
   private Multiset<Integer> scaled(LongUnaryOperator scale) {
     Multiset<Integer> scaled = HashMultiset.create();
-    units.forEachEntry((kind, all) -> scaled.add(kind, (int) Math.min(all, scale.applyAsLong(all))));
+    units.forEachEntry(
+        (kind, all) -> scaled.add(kind, (int) Math.min(all, scale.applyAsLong(all))));
     return scaled;
   }
 

@@ -10,7 +10,8 @@ import io.freshet.runtime.NodeId;
  *
  * @param trial how many units may wait of work that the index has not shown that it can serve
  * @param dear the most that one group with text or vectors may earn. Its change is cheap if it
- *     leaves the text alone, so what it has shown counts only as far as the dearest would be in time
+ *     leaves the text alone, so what it has shown counts only as far as the dearest would be in
+ *     time
  * @param most the most units of one flow, which the views that wait for the cut hold on the heap
  */
 record Limits(int trial, int dear, int most) {
@@ -29,7 +30,8 @@ record Limits(int trial, int dear, int most) {
   static Limits of(Environment env, ClusterMap map, int shard) {
     long shards = 1;
     for (NodeId node : map.placement(shard).search()) {
-      shards = Math.max(shards, map.shards().stream().filter(at -> at.search().contains(node)).count());
+      shards =
+          Math.max(shards, map.shards().stream().filter(at -> at.search().contains(node)).count());
     }
     return of(env.workers().cores(), env.heapBytes(), shards);
   }

@@ -44,7 +44,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -395,7 +394,8 @@ public final class ShardLeader {
             && !shard.isBehindOnWriteBack();
     boolean isPaced = env.has(Defence.BULK_PACING);
     long fanOutRoom = isOpen ? backlog.roomInAnEntry(Flow.FAN_OUTS) : 0;
-    long bulkRoom = isOpen ? Math.min(backlog.roomInAnEntry(Flow.BULK), bulkRate.room(nowNanos)) : 0;
+    long bulkRoom =
+        isOpen ? Math.min(backlog.roomInAnEntry(Flow.BULK), bulkRate.room(nowNanos)) : 0;
     return new Admission.Gates(
         request -> (isOpen || !isPaced) && !backlog.holdsAsLarge(request),
         request -> !backlog.holdsAsRewrite(request) && !shard.isFarBehindOnWriteBack(),
@@ -429,10 +429,7 @@ public final class ShardLeader {
     return remaining > 0;
   }
 
-  private void acknowledge(
-      List<Admission.Write> writes,
-      List<ByteString> decisions,
-      long applied) {
+  private void acknowledge(List<Admission.Write> writes, List<ByteString> decisions, long applied) {
     for (int i = 0; i < writes.size(); i++) {
       backlog.applied(shard.sequence(), shard.changesOfBatch(i), shard.surplusOfBatch(i));
     }

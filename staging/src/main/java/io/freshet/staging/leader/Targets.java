@@ -3,8 +3,9 @@ package io.freshet.staging.leader;
 import java.time.Duration;
 
 /**
- * The delay from the log to the cut that each {@link Flow} may cause. Live writes may fill a second.
- * Paced work may add only a little to a quiet round, unless no live write has come for a while.
+ * The delay from the log to the cut that each {@link Flow} may cause. Live writes may fill a
+ * second. Paced work may add only a little to a quiet round, unless no live write has come for a
+ * while.
  */
 final class Targets {
   static final Duration LIVE = Duration.ofSeconds(1);

@@ -9,9 +9,9 @@ import java.util.Set;
 
 /**
  * How much of one {@link Flow} may wait for the cut. Of each kind of {@link IndexWork}, that is as
- * much as the index has served within the flow's last {@linkplain Targets target} of time. All kinds
- * share a small <em>trial</em> on top. So the window grows while rounds are shorter than the target,
- * at most doubles with a round, and closes when a kind is no longer sent. See
+ * much as the index has served within the flow's last {@linkplain Targets target} of time. All
+ * kinds share a small <em>trial</em> on top. So the window grows while rounds are shorter than the
+ * target, at most doubles with a round, and closes when a kind is no longer sent. See
  * journal/one-backlog.md.
  */
 final class Window {

@@ -1,6 +1,5 @@
 package io.freshet.staging.rules;
 
-import io.freshet.model.config.TableHistory;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
 import io.freshet.model.Fields;
@@ -9,6 +8,7 @@ import io.freshet.model.Row;
 import io.freshet.model.VersionUnit;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.model.config.TableHistory;
 import io.freshet.staging.rules.WriteRules.Decision;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import io.freshet.staging.rules.PlainPuts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -16,6 +15,7 @@ import io.freshet.runtime.Environment;
 import io.freshet.staging.earlier.LinesBeforeCreations;
 import io.freshet.staging.rules.Edition;
 import io.freshet.staging.rules.FirstValues;
+import io.freshet.staging.rules.PlainPuts;
 import io.freshet.staging.rules.SenderFields;
 import io.freshet.staging.rules.WriteRules;
 import io.freshet.staging.rules.WriteRules.Decision;

@@ -1,6 +1,5 @@
 package io.freshet.staging.shard;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Cell;
@@ -14,6 +13,7 @@ import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;

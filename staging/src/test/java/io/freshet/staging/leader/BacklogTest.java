@@ -110,7 +110,8 @@ class BacklogTest {
     assertThat(backlog.windowOf(Batch.getDefaultInstance()).waiting()).isZero();
     assertThat(backlog.windowOf(Batch.newBuilder().setBulk(true).build()).waiting()).isZero();
     Batch floor = Batch.newBuilder().setCount(256).build();
-    assertThat(backlog.floors().mayPass(new Sender("", Sender.Kind.ORDINARY), floor, true)).isTrue();
+    assertThat(backlog.floors().mayPass(new Sender("", Sender.Kind.ORDINARY), floor, true))
+        .isTrue();
   }
 
   /** Gives the last round. */

@@ -71,8 +71,8 @@ final class LogCleaner {
   /**
    * Does the cleaning that has been paid for.
    *
-   * @param isFlooded whether records change faster than the steady pace could keep a log tight. Time
-   *     then pays for nothing
+   * @param isFlooded whether records change faster than the steady pace could keep a log tight.
+   *     Time then pays for nothing
    */
   void run(long nowNanos, boolean isFlooded) throws IOException {
     double seconds = lastNanos == null || isFlooded ? 0 : (nowNanos - lastNanos) / 1e9;

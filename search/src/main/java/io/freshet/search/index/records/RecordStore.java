@@ -496,7 +496,8 @@ public final class RecordStore implements Closeable {
     compressor.upkeep();
     double seconds = (nowNanos - countedSinceNanos) / 1e9;
     if (Math.abs(seconds) >= 1) {
-      isFlooded = amended > AMENDED_A_SECOND_IN_A_FLOOD * Math.abs(seconds) && !space.disk().isShort();
+      isFlooded =
+          amended > AMENDED_A_SECOND_IN_A_FLOOD * Math.abs(seconds) && !space.disk().isShort();
       amended = 0;
       countedSinceNanos = nowNanos;
     }

@@ -29,9 +29,6 @@ final class MergeChoice {
   /** In a load so many more may stay, so that most docs reach a full segment in one merge. */
   private static final int MORE_SEGMENTS_IN_A_LOAD = 10;
 
-  /** In a flood of edits so many more may stay, since most are spent before a merge would pay. */
-  private static final int MORE_SEGMENTS_IN_A_FLOOD = 5;
-
   private static final double MOST_REPLACED_SHARE_IN_A_LOAD = 0.05;
 
   private static final double SHARE_THAT_FILLS = 0.75;
@@ -76,7 +73,7 @@ final class MergeChoice {
     mostDocs = Math.clamp(heapBytes / HEAP_BYTES_PER_DOC, DOCS_ON_ANY_HEAP, MOST_DOCS);
     mostBytes = Math.max(MOST_BYTES, bytesOf(all) / MOST_LARGEST_SEGMENTS);
     full = all.size() - notFull(all).size();
-    spare = !fillsOverlays ? 0 : areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : MORE_SEGMENTS_IN_A_FLOOD;
+    spare = fillsOverlays && areHardlyReplaced(all) ? MORE_SEGMENTS_IN_A_LOAD : 0;
   }
 
   private static boolean areHardlyReplaced(List<Segment> segments) {
