@@ -274,7 +274,7 @@ public record Marks(
 
   /** Whether it has none but those that puts and bulk rows of rising versions leave. */
   public boolean arePlain() {
-    return this == NONE || (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
+    return isEmpty() || (flags() & ~(HAS_STREAMED | HAS_WIDTH | HAS_GAPS)) == 0;
   }
 
   private int flags() {

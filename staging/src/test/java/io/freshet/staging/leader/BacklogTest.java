@@ -28,7 +28,7 @@ class BacklogTest {
     Duration round = Duration.ZERO;
     for (int each = 0; each < 200; each++) {
       write(false, 1, 1);
-      round = ROUND.plusNanos(each == 0 ? 0 : 1000 * microsARow * fillWindow(REQUEST));
+      round = ROUND.plusNanos(each == 0 ? 0 : 1000L * microsARow * fillWindow(REQUEST));
       release(round);
     }
     assertThat(round).isBetween(Duration.ofMillis(40), Duration.ofMillis(60));
@@ -118,7 +118,7 @@ class BacklogTest {
   private Duration load(int seconds, int microsARow) {
     Duration round = Duration.ZERO;
     for (long end = nowNanos + Duration.ofSeconds(seconds).toNanos(); nowNanos < end; ) {
-      round = ROUND.plusNanos(1000 * microsARow * fillWindow(REQUEST));
+      round = ROUND.plusNanos(1000L * microsARow * fillWindow(REQUEST));
       release(round);
     }
     return round;
