@@ -72,6 +72,7 @@ final class Processor {
   private double shareTaken;
   private long sampledAt;
   private long workedWhenSampled;
+  private double shareOfOthers;
   private double busyShare;
 
   Processor(Scheduler scheduler, Costs costs) {
@@ -87,6 +88,10 @@ final class Processor {
     shareTaken = share;
   }
 
+  void setShareOfOthers(double share) {
+    shareOfOthers = share;
+  }
+
   /** Machines that are all alike report none. */
   int speed() {
     return costs.slowness() == 1 ? 0 : (int) (USUAL_SPEED * (1 - shareTaken) / costs.slowness());
@@ -96,7 +101,8 @@ final class Processor {
   double busyShare() {
     long passed = scheduler.now() - sampledAt;
     if (passed >= SAMPLE_NANOS) {
-      busyShare = Math.min(1, shareTaken + (double) (worked - workedWhenSampled) / passed / CORES);
+      busyShare =
+          Math.min(1, shareOfOthers + (double) (worked - workedWhenSampled) / passed / CORES);
       sampledAt = scheduler.now();
       workedWhenSampled = worked;
     }

@@ -130,6 +130,11 @@ public final class SimulatedNode {
     shareTaken = share;
   }
 
+  /** Within two seconds the present process finds its cores nearly all busy. It stalls nothing. */
+  public void runShortOfCpu() {
+    loop().processor().setShareOfOthers(0.9);
+  }
+
   /** The present process's threads for clients' requests. */
   public Executor requests() {
     return requireNonNull(latest).workers().requests();

@@ -268,7 +268,7 @@ final class StagingCluster {
 
   /** Makes every node find its cores nearly all busy. */
   void runShortOfCpu() {
-    NODES.forEach(id -> world.node(id).setShareTakenByItsHost(0.9));
+    NODES.forEach(id -> world.node(id).runShortOfCpu());
     world.runFor(Duration.ofSeconds(2));
   }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.simulation.SimulatedNode;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a fleet's steady changes cost in rounds, messages and fsyncs, in simulated time. */
@@ -14,19 +14,25 @@ class FleetRoundsTest {
   private static final int SHARDS = 16;
   private static final int SECONDS = 3;
 
-  @Test
-  void thinlySpreadChangesShareOneRoundInATickAndAreSoonServed() {
+  @ParameterizedTest
+  @CsvSource({"false, 50, 820, 70", "true, 25, 480, 110"})
+  void thinlySpreadChangesShareOneRoundInATickAndAreSoonServed(
+      boolean isShortOfCpu, int ticks, int messages, int stalestMillis) {
     SteadyFleet fleet = new SteadyFleet(3 * SHARDS, 1, 625 * SHARDS, 24);
+    if (isShortOfCpu) {
+      fleet.simulation.cluster.machines().forEach(SimulatedNode::runShortOfCpu);
+      fleet.watchFor(Duration.ofSeconds(2));
+    }
     double before = fsyncs(fleet);
     fleet.watchFor(Duration.ofSeconds(SECONDS));
 
-    assertThat(fleet.rounds.size() / SECONDS / SHARDS).isBetween(48, 54);
-    assertThat(fleet.messages.size() / SECONDS / SHARDS).isLessThan(820);
+    assertThat(fleet.rounds.size() / SECONDS / SHARDS).isBetween(ticks - 2, ticks + 4);
+    assertThat(fleet.messages.size() / SECONDS / SHARDS).isLessThan(messages);
     assertThat((fsyncs(fleet) - before) / fleet.rounds.size()).isBetween(2.9, 3.4);
 
     fleet.timesChanges = true;
     fleet.watchFor(Duration.ofSeconds(1));
-    assertThat(fleet.stalest).isBetween(Duration.ofMillis(1), Duration.ofMillis(70));
+    assertThat(fleet.stalest).isBetween(Duration.ofMillis(1), Duration.ofMillis(stalestMillis));
   }
 
   @ParameterizedTest

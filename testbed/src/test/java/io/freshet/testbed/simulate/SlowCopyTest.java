@@ -25,12 +25,23 @@ class SlowCopyTest {
   private final SimulatedNode slow = simulation.cluster.machines().getLast();
 
   @Test
-  void aSlightlySlowCopyStaysAtTheCut() {
+  void aSlightlySlowCopyStaysAtTheCutWhileTheOthersAreShortOfCpu() {
+    simulation.boot();
+    simulation.cluster.machines().forEach(SimulatedNode::runShortOfCpu);
+    simulation.world.runFor(Duration.ofSeconds(2));
     assertThat(shareAtTheCut(Duration.ofMillis(45))).isGreaterThan(0.95);
   }
 
   @Test
+  void whileTheyCanTakeItsSearchesOnlyAQuickerOneStays() {
+    simulation.boot();
+    assertThat(shareAtTheCut(Duration.ofMillis(6))).isGreaterThan(0.95);
+    assertThat(shareAtTheCut(Duration.ofMillis(45))).isLessThan(0.5);
+  }
+
+  @Test
   void aVerySlowOneIsLeftBehindAndCostsNoFreshness() {
+    simulation.boot();
     assertThat(shareAtTheCut(Duration.ofMillis(500))).isLessThan(0.5);
     assertThat(simulation.clients.slowest()).isLessThan(Duration.ofMillis(400));
   }
@@ -94,7 +105,6 @@ class SlowCopyTest {
   }
 
   private double shareAtTheCut(Duration eachGeneration) {
-    simulation.boot();
     simulation.cluster.slowIndexDown(slow, eachGeneration);
     simulation.clients.expectFreshness(true);
     Node node = requireNonNull(simulation.cluster.nodeOn(slow));
