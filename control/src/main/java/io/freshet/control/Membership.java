@@ -93,7 +93,7 @@ final class Membership {
         promises,
         this::describeSelf,
         this::describeCollections);
-    droppedFiles = new DroppedFiles(env, consensus, local);
+    droppedFiles = new DroppedFiles(env, consensus, local, seat);
     local.onChange(this::followCollections);
     env.loop().execute(this::followCollections);
     env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);

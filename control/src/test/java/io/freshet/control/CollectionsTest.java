@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.freshet.control.node.ShardHost;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.level.Release;
@@ -78,6 +79,19 @@ class CollectionsTest {
     }
     assertThat(copies.entrySet()).hasSize(12).allMatch(node -> node.getCount() == 3);
     assertThat(leads.entrySet()).allMatch(node -> node.getCount() <= 2);
+  }
+
+  @Test
+  void preferredNodeLeadsANewCollectionFromItsFirstWriteOn() {
+    cluster = TestCluster.of(1, 3);
+    for (int i = 0; i < 6; i++) {
+      String name = "c" + i;
+      create(name);
+      cluster.world.runFor(Duration.ofMillis(900));
+      ClusterMap map = of(name).view().map();
+      assertThat(cluster.leaderOfGroup(ShardHost.groupName(map.clusterId(), 0, 0)))
+          .isEqualTo(map.placement(0).staging().getFirst().address());
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,6 +55,7 @@ final class TestCluster {
 
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
+  private final Map<String, Consensus> consensuses = new HashMap<>();
   private Fence heads = Fence.NONE;
 
   TestCluster(World world, ClusterSettings settings, String... seeds) {
@@ -102,7 +104,9 @@ final class TestCluster {
 
   private void start(String name, NodeSettings node, Environment given) {
     Environment env = withCpuShare(name, given);
-    Control control = new Control(env, new Consensus(env), node, settings, TestCluster::validate);
+    Consensus consensus = new Consensus(env);
+    consensuses.put(name, consensus);
+    Control control = new Control(env, consensus, node, settings, TestCluster::validate);
     control.recoverCutFrom(shard -> {
       if (leaderless.contains(shard)) {
         return CompletableFuture.failedFuture(new UnavailableException("it has no leader"));
@@ -222,6 +226,17 @@ final class TestCluster {
     return running().stream()
         .map(name -> nodes.get(name).shards().local().get(shard))
         .filter(replica -> replica != null && replica.isLeader())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The running node that leads a Raft group, or null. */
+  String leaderOfGroup(String group) {
+    return running().stream()
+        .filter(name ->
+            Optional.ofNullable(consensuses.get(name).openGroups().get(group))
+                .filter(Replica::isLeader)
+                .isPresent())
         .findFirst()
         .orElse(null);
   }

@@ -1,8 +1,12 @@
 package io.freshet.control.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.primitives.Longs;
 import io.freshet.consensus.Consensus;
+import io.freshet.consensus.Replica;
 import io.freshet.control.CollectionId;
+import io.freshet.control.group.ControlMachine;
 import io.freshet.control.layout.Layout;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -27,10 +31,12 @@ import org.slf4j.LoggerFactory;
 public final class DroppedFiles {
   private static final Logger LOG = LoggerFactory.getLogger(DroppedFiles.class);
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(5);
+  private static final Duration BEHIND_PAUSE = Duration.ofMillis(200);
 
   private final Environment env;
   private final Consensus consensus;
   private final LocalLayout local;
+  private final ControlSeat seat;
   private final Executor worker;
 
   /** The collections whose services still have files open. */
@@ -38,7 +44,8 @@ public final class DroppedFiles {
 
   private boolean hasSweptOnce;
 
-  public DroppedFiles(Environment env, Consensus consensus, LocalLayout local) {
+  public DroppedFiles(Environment env, Consensus consensus, LocalLayout local, ControlSeat seat) {
+    this.seat = seat;
     this.env = env;
     this.consensus = consensus;
     this.local = local;
@@ -62,9 +69,26 @@ public final class DroppedFiles {
         closed.whenCompleteAsync(
             (_, _) -> {
               closing.remove(collection);
-              // The log that all groups share holds the collection's last writes.
-              var _ = consensus.beginLogAnew();
+              purgeShared(collection);
               sweep();
+            },
+            env.loop());
+  }
+
+  /** The control group's store and the log that all groups share still hold some of its words. */
+  private void purgeShared(long collection) {
+    Replica<ControlMachine, ?> replica = seat.replica();
+    ControlMachine machine = replica == null ? null : replica.machine();
+    if (machine != null && !machine.layout().hasDropped(collection)) {
+      env.loop().schedule(BEHIND_PAUSE, () -> purgeShared(collection));
+      return;
+    }
+    CompletableFuture<?> purged =
+        machine == null ? completedFuture(true) : machine.purgeOnceAt(0, worker);
+    var _ =
+        purged.whenCompleteAsync(
+            (_, _) -> {
+              var _ = consensus.beginLogAnew();
             },
             env.loop());
   }

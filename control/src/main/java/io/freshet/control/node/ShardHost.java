@@ -234,6 +234,17 @@ public final class ShardHost<M extends StateMachine<R>, R> implements ShardRepli
             && replica.machine() != null
             && replica.leader() != null
             && replica.members().voters().contains(env.self()));
+    if (replica != null && replica.isLeader() && !mayBeUsed(shard) && !own.id().isDefault()) {
+      handToPreferred(shard, replica);
+    }
+  }
+
+  /** A new collection is written to at once, and a later transfer would interrupt those writes. */
+  private void handToPreferred(int shard, Replica<M, R> replica) {
+    NodeId preferred = new NodeId(own.latest().shards().get(shard).getStaging().getWanted(0));
+    if (!preferred.equals(env.self()) && own.latest().isReady(preferred.address())) {
+      Futures.guard(env.loop(), replica.transferLeadership(preferred));
+    }
   }
 
   /**

@@ -89,6 +89,13 @@ public record Backend(
     return configuration;
   }
 
+  /** What is said while this collection is being restored. */
+  public String closed() {
+    return collection.isDefault()
+        ? CLOSED
+        : CLOSED.replace("the cluster", "the collection " + collection.name());
+  }
+
   public boolean isConfigured() {
     ClusterMap map = view.map();
     return map != null && map.configuration() != null;
@@ -103,7 +110,7 @@ public record Backend(
   /** A cluster that is being restored may hold an item without its takedown. */
   public void requireOpen() {
     if (isClosed()) {
-      throw new UnavailableException(CLOSED);
+      throw new UnavailableException(closed());
     }
   }
 

@@ -1,16 +1,23 @@
 package io.freshet.testbed.api;
 
 import static io.freshet.testbed.api.Caller.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.client.FreshetClient;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +69,14 @@ class CollectionsTest {
   private Caller make(String name) {
     Caller.Run run = node.in(name).command("config", "apply", dir.resolve("channels.yaml"));
     assertThat(run.exitCode()).as(run.err()).isZero();
+    // A change of leader may have a gateway send a write twice, which is then answered as a
+    // duplicate.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          JsonNode shard = node.in(name).get("/v1/status").json().at("/shards/0");
+          return shard.path("leader").equals(shard.at("/staging/0"));
+        });
     return node.in(name);
   }
 
@@ -215,11 +230,7 @@ class CollectionsTest {
     assertThat(node.send("DELETE", "/v1/collections/twice", "").status()).isEqualTo(409);
     cluster.kill(2);
     try {
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() ->
-              node.command("collections", "drop", "twice", "--yes").exitCode() == 0
-                  || node.in("twice").get("/v1/config").status() == 404);
+      drop("twice");
       make("twice");
     } finally {
       cluster.restart(2);
@@ -236,9 +247,7 @@ class CollectionsTest {
           .ignoreExceptions()
           .untilAsserted(() -> assertThat(filesOf(id, each)).isEmpty());
     }
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertThat(node.get("/v1/status").json().path("problems")).isEmpty());
+    awaitHealth();
 
     again.load(channel("b", "emmer", 1));
     assertThat(again.command("backup", backup).exitCode()).isZero();
@@ -263,6 +272,86 @@ class CollectionsTest {
               Stream.of(own).filter(Files::exists))
           .toList();
     }
+  }
+
+  @Test
+  void writeThatWaitedAtAFrozenNodeDoesNotReachALaterCollectionOfTheName() throws IOException {
+    make("late");
+    Caller frozen = new Caller(cluster.url(2)).in("late");
+    awaitSearchable(frozen, frozen.load(channel("first", "kamut", 1)));
+    byte[] line = channel("late", "kamut", 1).replace('\'', '"').getBytes(UTF_8);
+    URI url = URI.create(cluster.url(2));
+    String status;
+    try (Socket socket = new Socket(url.getHost(), url.getPort())) {
+      cluster.pause(2);
+      try {
+        socket
+            .getOutputStream()
+            .write(
+                "POST /v1/collections/late/changes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(line.length)
+                    .getBytes(UTF_8));
+        socket.getOutputStream().write(line);
+        drop("late");
+        make("late");
+      } finally {
+        cluster.resume(2);
+      }
+      status = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
+
+    assertThat(status).doesNotContain("200");
+    assertThat(node.in("late").get("/v1/staging/late").status()).isEqualTo(404);
+    awaitHealth();
+  }
+
+  @Test
+  void noFileKeepsAWordOfADroppedOne() {
+    Caller doomed = make("doomed");
+    awaitSearchable(
+        doomed,
+        doomed.load(
+            IntStream.range(0, 50)
+                .mapToObj(i -> channel("d" + i, "zqxjkvword", i))
+                .toArray(String[]::new)));
+    assertThat(ids(search(doomed, "{'q':'zqxjkvword'}"))).isNotEmpty();
+    await().ignoreExceptions().until(() -> !filesWith("zqxjkvword").isEmpty());
+
+    drop("doomed");
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(() -> assertThat(filesWith("zqxjkvword")).isEmpty());
+  }
+
+  private List<Path> filesWith(String word) throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (int index = 0; index < cluster.size(); index++) {
+      try (Stream<Path> files = Files.walk(cluster.data(index))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (Bytes.indexOf(Files.readAllBytes(file), word.getBytes(UTF_8)) >= 0) {
+            found.add(file);
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  /** The control group may be electing a leader, and a drop that timed out may have happened. */
+  private void drop(String name) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            node.command("collections", "drop", name, "--yes").exitCode() == 0
+                || node.in(name).get("/v1/config").status() == 404);
+  }
+
+  private void awaitHealth() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(node.get("/v1/status").json().path("problems")).isEmpty());
   }
 
   @Test

@@ -361,10 +361,15 @@ record ClusterStatus(
         problems.add("shard " + shard.shard() + " has no live search replica");
       }
     }
-    map.nodes().values().stream()
-        .filter(node -> !node.alive() && !node.draining())
-        .forEach(node -> problems.add("node " + node.id() + " is down"));
+    problems.addAll(nodeProblems(map));
     return problems;
+  }
+
+  static List<String> nodeProblems(ClusterMap map) {
+    return map.nodes().values().stream()
+        .filter(node -> !node.alive() && !node.draining())
+        .map(node -> "node " + node.id() + " is down")
+        .toList();
   }
 
   private static List<String> groupProblems(Map<String, Freshness> groups) {

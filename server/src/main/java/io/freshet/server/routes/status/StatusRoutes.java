@@ -20,7 +20,9 @@ import io.freshet.server.security.Permission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The health of the whole cluster. It answers within seconds, also when much of it is down. */
@@ -90,11 +92,30 @@ public final class StatusRoutes {
                     .toList()),
             (status, found) ->
                 Reply.value(
-                    others.isEmpty() ? status : withOthers(status, others, found, call.grant())));
+                    others.isEmpty()
+                        ? status
+                        : withOthers(
+                            status, others, found, ofNodes(nodes, map, control), call.grant())));
+  }
+
+  /** The problems that every collection's status repeats. */
+  private Set<String> ofNodes(OfNodes nodes, ClusterMap map, ControlStatus control) {
+    return Stream.of(
+            nodes.causes().join(),
+            nodes.copies().join(),
+            warmUp.problems(),
+            ClusterStatus.nodeProblems(map),
+            Stream.ofNullable(control.problem()).toList())
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   private static ClusterStatus withOthers(
-      ClusterStatus status, List<Backend> others, List<ClusterStatus> found, Grant grant) {
+      ClusterStatus status,
+      List<Backend> others,
+      List<ClusterStatus> found,
+      Set<String> ofNodes,
+      Grant grant) {
     List<String> problems = new ArrayList<>();
     List<ClusterStatus.Other> listed = new ArrayList<>();
     Streams.forEachPair(
@@ -102,11 +123,9 @@ public final class StatusRoutes {
         found.stream(),
         (other, its) -> {
           CollectionId id = other.collection();
-          // What the nodes suffer from is in both lists.
+
           List<String> own =
-              its.problems().stream()
-                  .filter(problem -> !status.problems().contains(problem))
-                  .toList();
+              its.problems().stream().filter(problem -> !ofNodes.contains(problem)).toList();
           if (other.isReachedBy(grant)) {
             own.forEach(problem -> problems.add(id.about(problem)));
             listed.add(
@@ -131,7 +150,7 @@ public final class StatusRoutes {
     if (map == null) {
       return completedFuture(ClusterStatus.notJoined(nodes.self(), control, List.of()));
     }
-    List<String> closed = of.isClosed() ? List.of(Backend.CLOSED) : List.of();
+    List<String> closed = of.isClosed() ? List.of(of.closed()) : List.of();
     var shards = of.shardStatuses(map);
     var splitting = Splitting.of(of, map, control, splits, shards);
     var sources = of.attempt(of.sourceStatuses());
