@@ -25,7 +25,11 @@ public final class Summary {
   /** The most buckets in one reply. */
   public static final int MOST_BUCKETS = 65_535;
 
-  private int buckets;
+  /** The most results of aggregations in one reply, counting those in every bucket. */
+private static final int MOST_TALLIES = 2 * MOST_BUCKETS;
+
+private int buckets;
+private int tallies;
 
   private Summary() {}
 
@@ -36,7 +40,16 @@ public final class Summary {
     return new Summary().finish(aggregations, Tallies.merge(parts));
   }
 
-  public static boolean isExact(TallyBucket summary) {
+  /** About the heap that a summary takes, until it has been written. */
+public static long bytesOf(TallyBucket summary) {
+long bytes = Room.MESSAGE_BYTES + summary.getKeyword().length();
+for (Tally tally : summary.getInnerList()) {
+bytes += Room.MESSAGE_BYTES + tally.getName().length() + tally.getBucketsList().stream().mapToLong(Summary::bytesOf).sum();
+}
+return bytes;
+}
+
+public static boolean isExact(TallyBucket summary) {
     return summary.getInnerList().stream()
         .allMatch(tally ->
             !tally.getIsInexact() && tally.getBucketsList().stream().allMatch(Summary::isExact));
@@ -102,14 +115,14 @@ public final class Summary {
 
   private void count(int more) {
     buckets += more;
-    if (buckets > MOST_BUCKETS) {
+    if (buckets > MOST_BUCKETS || ++tallies > MOST_TALLIES) {
       throw tooMany();
     }
   }
 
   private static InvalidInputException tooMany() {
     return new InvalidInputException(
-        "the aggregations have more than %d buckets; choose wider intervals or smaller sizes, or narrow the search"
+        "the aggregations have more than %d buckets, or twice as many results within them; choose wider intervals or smaller sizes, or narrow the search"
             .formatted(MOST_BUCKETS));
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.query.wire.QueryReply;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -58,9 +60,22 @@ final class FilterConditions {
     }
   }
 
-  private final List<DependentGroup> dependents;
+  /** A search without trees may have so many, in its filter and its boosts, whatever the heap. */
+private static final int FREE_CONDITIONS = 600;
+
+private static final long BYTES_OF_A_STEP = 4 << 20;
+
+private final List<DependentGroup> dependents;
   private final Deadline deadline;
   private final SegmentCache cache;
+private final SearchMemory.Claim memory;
+
+/** What a condition takes at most, as a bit for each doc. */
+private final long bytesOfACondition;
+
+private int conditions;
+private long uncountedBytes;
+
   private final Supplier<QueryTree> trees;
 
   /** By group, the items that wait for it. */
@@ -73,10 +88,27 @@ final class FilterConditions {
     this.dependents = search.getDependentsList();
     this.deadline = shards.deadline();
     this.cache = cache;
+memory = shards.memory();
+bytesOfACondition = shards.segments().stream().mapToLong(Segment::maxDoc).sum() / Byte.SIZE;
     trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
   }
 
-  QueryTree.Node scoring(Query query) {
+  /**
+ * Counts heap that a large tree takes, a step at a time.
+ *
+ * @throws RefusedException if the search may not have it
+ */
+void take(long bytes) {
+uncountedBytes += bytes;
+if (uncountedBytes > BYTES_OF_A_STEP) {
+if (!memory.tryList(uncountedBytes)) {
+throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
+}
+uncountedBytes = 0;
+}
+}
+
+QueryTree.Node scoring(Query query) {
     return trees.get().of(query, Holds.SURELY);
   }
 
@@ -286,6 +318,7 @@ final class FilterConditions {
   }
 
   private Condition passing(ItemFilter filter) {
+take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
     return passing(isBesideIds ? filter.fleeting() : filter, deadline);
   }
 

@@ -1,5 +1,9 @@
 package io.freshet.search.query.execute;
 
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Splitter;
+import io.freshet.model.TextLists;
+
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -44,8 +48,7 @@ final class Marker {
       FieldId id = field.asked.getField().getField();
       Fields group = row.cell(id.getGroup()).fields();
       Object value = group == null ? null : group.get(id.getField());
-      (value instanceof List<?> list ? list.stream() : Stream.ofNullable(value))
-          .flatMap(text -> fragments(field, (String) text).stream())
+      elements(field, value).flatMap(text -> fragments(field, text).stream())
           .limit(field.asked.hasFragments() ? field.asked.getFragments() : 1)
           .forEach(pieces ->
               highlights.add(Highlight.newBuilder().setField(id).addAllPieces(pieces).build()));
@@ -53,7 +56,15 @@ final class Marker {
     return highlights;
   }
 
-  private static List<List<Piece>> fragments(Field field, String text) {
+  /** A text holds the elements of a list, or the values of children, with a break after each. */
+private static Stream<String> elements(Field field, @Nullable Object value) {
+if (value instanceof String text && field.keywords.isEmpty()) {
+return Splitter.on(TextLists.BREAK).splitToStream(text);
+}
+return (value instanceof List<?> list ? list.stream() : Stream.ofNullable(value)).map(String.class::cast);
+}
+
+private static List<List<Piece>> fragments(Field field, String text) {
     if (field.keywords.stream().anyMatch(test -> test.test(text))) {
       return List.of(List.of(Piece.newBuilder().setText(text).setMatch(true).build()));
     }

@@ -76,7 +76,12 @@ final class QueryTree {
           }
           case RESCORED -> rescored(query.getRescored(), holds);
         };
-    return segment -> Scorers.weighted(node.in(segment), query.getWeight());
+    // A node that combines sets or bounds has a few windows of bits or numbers in each segment.
+long windows = query.hasFilter() ? 0 : 4L + Math.min(query.getBranches().getLeast(), query.getBranches().getAnyCount()) + (query.getWords().getAny() ? query.getWords().getLeast() : 0);
+return segment -> {
+filters.take(windows * Long.BYTES * DocSet.WINDOW_LONGS);
+return Scorers.weighted(node.in(segment), query.getWeight());
+};
   }
 
   private List<Node> each(List<Query> queries, FilterConditions.Holds holds) {

@@ -83,7 +83,9 @@ record AggregationWriter(JsonGenerator out, boolean typesKeys) {
         out.writeNullProperty(name);
       } else {
         out.writeNumberProperty(name, value);
-        if (figures.getCount() > 0 || !isStats) {
+        if (figures.getCount() > 0 && isStats && shape.type() == FieldType.BOOLEAN) {
+out.writeBooleanProperty(name + "_as_string", value != 0);
+} else if (figures.getCount() > 0 || !isStats) {
           spelled(shape, value)
               .ifPresent(text -> out.writeStringProperty(name + "_as_string", text));
         }

@@ -41,7 +41,11 @@ final class Aggregations {
       ImmutableMap.of(
           "1s", "second", "1m", "minute", "1h", "hour", "1d", "day", "1w", "week", "1M", "month",
           "1q", "quarter", "1y", "year");
-  private static final int MOST = 128;
+  
+/** The most that a text may have which the reply repeats in every bucket above it. */
+static final int MOST_REPEATED_CHARS = 128;
+
+private static final int MOST = 128;
   private static final int MOST_LEVELS = 5;
   private static final int MOST_VALUES = 10_000;
   private static final String FIELD = "field";
@@ -85,6 +89,9 @@ final class Aggregations {
       throw Literals.unsupported(given, "aggregation", kind, KINDS);
     }
     Input settings = clause.getValue();
+if (level > 1 && given.json().path("meta").toString().length() > MOST_REPEATED_CHARS) {
+throw given.refuse("within buckets, meta may have at most " + MOST_REPEATED_CHARS + " characters");
+}
     ObjectNode own = Nodes.object();
     List<Shape> inner = translate(given, own, level + 1);
     if (FIGURES.contains(kind) && !inner.isEmpty()) {
@@ -192,8 +199,8 @@ final class Aggregations {
       Map<String, Input> named = shape.isKeyed() ? new TreeMap<>(given.members(MOST)) : Map.of();
       (shape.isKeyed() ? named.values() : given.elements(MOST))
           .forEach(query -> filters.add(queries.filter(query)));
-      named.keySet().forEach(key -> shape.labels().add(Nodes.object().put("key", key)));
-      Optional<String> otherKey = settings.optional("other_bucket_key").map(Input::text);
+      named.keySet().forEach(key -> shape.labels().add(Nodes.object().put("key", Literals.textAt(key, given).text(MOST_REPEATED_CHARS))));
+      Optional<String> otherKey = settings.optional("other_bucket_key").map(at -> at.text(MOST_REPEATED_CHARS));
       if (Literals.flag(settings, "other_bucket", otherKey.isPresent())) {
         ObjectNode others = Nodes.object();
         others
@@ -227,7 +234,7 @@ final class Aggregations {
       case "terms" -> terms(shape, field, own.put("values", field.name()));
       case "range", "date_range" -> Ranges.translate(shape, field, own.put("ranges", field.name()));
       case "histogram", "date_histogram" ->
-          histogram(shape, field, own.put("histogram", field.name()));
+          histogram(shape, own.put("histogram", field.name()));
       default -> {
         if (shape.type() == FieldType.KEYWORD && !shape.kind().equals("value_count")) {
           throw settings.refuse(
@@ -238,11 +245,12 @@ final class Aggregations {
     }
   }
 
-  /** Here a number for a time is always milliseconds, whatever the format. */
+  
   private static JsonNode value(Input given, NamedField field, Dates dates) {
-    return field.spec().type() == FieldType.TIMESTAMP && given.json().isNumber()
-        ? Dates.toJson(Literals.decimal(given).longValue(), 0)
-        : Literals.value(given, field, dates);
+if (field.spec().type() == FieldType.LONG && !Literals.isWhole(given)) {
+throw given.refuse("expected a whole number, since " + field.name() + " is of type long");
+}
+return Literals.value(given, field, dates);
   }
 
   private void terms(Shape shape, NamedField field, ObjectNode own) {
@@ -260,7 +268,8 @@ final class Aggregations {
             ? MOST_VALUES
             : Math.clamp(Literals.count(settings, "shard_size", 1), 1, MOST_VALUES));
     for (String key : List.of("include", "exclude")) {
-      settings.optional(key).ifPresent(given -> own.set(key, choice(given, field, shape.dates())));
+      // OpenSearch takes an empty list of numbers for no list.
+settings.optional(key).filter(given -> shape.type() == FieldType.KEYWORD || !given.json().isArray() || !given.json().isEmpty()).ifPresent(given -> own.set(key, choice(given, field, shape.dates())));
     }
     addOrder(shape, own);
   }
@@ -277,7 +286,7 @@ final class Aggregations {
         .addAll(Lists.transform(given.elements(MOST_VALUES), one -> value(one, field, dates)));
   }
 
-  private static void histogram(Shape shape, NamedField field, ObjectNode own) {
+  private static void histogram(Shape shape, ObjectNode own) {
     Input settings = shape.settings();
     boolean isTime = shape.kind().equals("date_histogram");
     if (isTime) {
@@ -299,11 +308,10 @@ final class Aggregations {
     settings
         .optional("extended_bounds")
         .ifPresent(bounds -> {
-          Function<Input, JsonNode> read =
+          // OpenSearch finds the bucket of a time before it adds the offset.
+Function<Input, JsonNode> read =
               at ->
-                  isTime
-                      ? value(at, field, shape.dates())
-                      : DoubleNode.valueOf(Literals.number(at));
+                  isTime ? Dates.toJson(shape.dates().millisOrNumber(at) + own.get("offset").longValue(), 0) : DoubleNode.valueOf(Literals.number(at));
           Literals.withKeys(bounds, "min", "max")
               .optional("min")
               .ifPresent(at -> own.set("from", read.apply(at)));

@@ -169,7 +169,12 @@ final class Dates {
     }
   }
 
-  private long read(String text, boolean roundsUp) {
+  /** Here a number is always milliseconds, whatever the format. */
+long millisOrNumber(Input given) {
+return given.json().isNumber() ? Literals.decimal(given).longValue() : millis(given, false);
+}
+
+private long read(String text, boolean roundsUp) {
     for (Format format : formats) {
       DateTimeFormatter pattern = format.pattern;
       if (pattern != null) {

@@ -132,14 +132,18 @@ final class Literals {
     return exact;
   }
 
-  /** A value as Freshet's own API takes it. A long loses its fraction. */
+  static boolean isWhole(Input given) {
+return decimal(given).stripTrailingZeros().scale() <= 0;
+}
+
+/** A value as Freshet's own API takes it. A long loses its fraction. */
   static JsonNode value(Input given, NamedField field, Dates dates) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (field.spec().type()) {
       case LONG -> nodes.numberNode(decimal(given).longValue());
       case DOUBLE -> nodes.numberNode(number(given));
       case BOOLEAN -> nodes.booleanNode(flag(given));
-      case TIMESTAMP -> Dates.toJson(dates.millis(given, false), 0);
+      case TIMESTAMP -> Dates.toJson(dates.millisOrNumber(given), 0);
       default -> nodes.stringNode(text(given));
     };
   }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.opensearch;
 
+import java.util.function.LongConsumer;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -68,16 +70,18 @@ public final class OpenSearch {
    * The steps that write the properties {@code hits} and {@code aggregations}.
    *
    * @param results in the order of the collections
+ * @param holds hears how much more heap the steps keep
    * @throws InvalidInputException if the aggregations have too many buckets
    */
-  public Iterable<Consumer<JsonGenerator>> answer(List<SearchResult> results, Style style) {
+  public Iterable<Consumer<JsonGenerator>> answer(List<SearchResult> results, Style style, LongConsumer holds) {
     Translation first = translations.firstEntry().getValue();
     List<Aggregation> aggregations =
         AggregationWriter.union(
             Lists.transform(results, one -> one.search().getAggregationsList()));
     TallyBucket summary =
         Summary.of(aggregations, results.stream().flatMap(one -> one.tallies().stream()).toList());
-    List<Hit> hits = page(results, first);
+    holds.accept(Summary.bytesOf(summary));
+List<Hit> hits = page(results, first);
     Consumer<JsonGenerator> start =
         out -> {
           out.writeObjectPropertyStart("hits");

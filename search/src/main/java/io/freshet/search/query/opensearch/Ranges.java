@@ -28,7 +28,7 @@ final class Ranges {
       Literals.withKeys(one, "key", "from", "to");
       ranges.add(
           new Range(
-              one.optional("key").map(Literals::text),
+              one.optional("key").map(at -> at.text(Aggregations.MOST_REPEATED_CHARS)),
               one.optional("from").map(at -> end(at, shape)).orElse(Double.NEGATIVE_INFINITY),
               one.optional("to").map(at -> end(at, shape)).orElse(Double.POSITIVE_INFINITY)));
     }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.opensearch;
 
+import tools.jackson.databind.node.BooleanNode;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.freshet.model.config.FieldType;
@@ -92,7 +94,8 @@ final class Sorts {
     if (missing.equals("_first")) {
       own.put("missing", "first");
     } else if (!missing.equals("_last")) {
-      own.set("missing_as", Literals.value(settings.required("missing"), field, dates));
+      boolean isBit = field.spec().type() == FieldType.BOOLEAN && List.of("0", "1").contains(missing);
+own.set("missing_as", isBit ? BooleanNode.valueOf(missing.equals("1")) : Literals.value(settings.required("missing"), field, dates));
     }
     return new Key(
         own,
@@ -162,9 +165,7 @@ final class Sorts {
       case KEYWORD -> nodes.stringNode(Literals.text(value));
       case TIMESTAMP ->
           Dates.toJson(
-              value.json().isNumber()
-                  ? Literals.decimal(value).longValue()
-                  : dates.millis(value, false),
+              dates.millisOrNumber(value),
               0);
       case BOOLEAN ->
           nodes.numberNode(

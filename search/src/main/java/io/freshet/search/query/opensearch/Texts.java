@@ -155,13 +155,11 @@ final class Texts {
   }
 
   private ObjectNode inText(String text) {
-    boolean goesOn = kind == Kind.WORDS_AND_PREFIX || kind == Kind.PHRASE_AND_PREFIX;
+    int end = Token.allOf(text).stream().mapToInt(Token::end).max().orElse(0);
+// Whatever follows the last word ends it, but not in a phrase.
+boolean goesOn = kind == Kind.PHRASE_AND_PREFIX || (kind == Kind.WORDS_AND_PREFIX && end == text.length());
     ObjectNode leaf = Nodes.object().put("joined", false).put("prefix", goesOn);
-    // To Freshet a space says that the last word is finished.
-    String typed =
-        goesOn
-            ? text.substring(0, Token.allOf(text).stream().mapToInt(Token::end).max().orElse(0))
-            : text;
+    String typed = goesOn ? text.substring(0, end) : text;
     if (kind == Kind.PHRASE || kind == Kind.PHRASE_AND_PREFIX) {
       return leaf.put("phrase", typed).put("slop", slop);
     }

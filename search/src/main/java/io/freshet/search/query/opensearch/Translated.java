@@ -34,7 +34,10 @@ final class Translated extends org.apache.lucene.search.Query {
           (clause.isProhibited() ? bool.mustNot : clause.isRequired() ? bool.must : bool.should)
               .add(toNode(clause.query(), Optional.empty()));
         }
-        yield bool.build(minimumShouldMatch);
+        if (bool.must.isEmpty() && bool.should.isEmpty()) {
+bool.must.add(Nodes.all());
+}
+yield bool.build(minimumShouldMatch);
       }
       default -> Nodes.none();
     };

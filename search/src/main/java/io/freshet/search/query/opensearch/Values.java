@@ -43,7 +43,7 @@ final class Values {
     ArrayNode set = Json.MAPPER.createArrayNode();
     for (Input value : values) {
       requireComparable(field, value);
-      if (type != FieldType.LONG || Literals.decimal(value).stripTrailingZeros().scale() <= 0) {
+      if (type != FieldType.LONG || Literals.isWhole(value)) {
         set.add(Literals.value(value, field, dates));
       }
     }

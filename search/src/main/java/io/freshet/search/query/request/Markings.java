@@ -67,8 +67,7 @@ final class Markings {
     Trees.forEachWanted(
         sought,
         words -> {
-          if (ofAnyField
-              || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
+          if ((ofAnyField && field.spec().type() == FieldType.TEXT) || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
             words.getWantedList().forEach(clause -> addClause(clause, clauses));
           }
         },

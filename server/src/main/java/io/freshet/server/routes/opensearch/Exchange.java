@@ -161,11 +161,12 @@ final class Exchange {
         });
   }
 
-  private synchronized void hold(long bytes) {
+  /** Counts more of the heap that the reply takes. */
+synchronized void hold(long bytes) {
     heldBytes += bytes;
     if (heldBytes > MOST_BYTES) {
       throw new InvalidInputException(
-          "the hits are too large for one reply, which holds 32 MiB; lower size, or choose less of _source");
+          "the hits and buckets are too large for one reply, which holds 32 MiB; lower size, or choose less of _source");
     }
     call.memory().holdForReply(heldBytes);
   }

@@ -1,5 +1,8 @@
 package io.freshet.server.routes.read;
 
+import java.util.ArrayList;
+import io.freshet.search.query.aggregate.Summary;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -90,7 +93,7 @@ public final class SearchRoutes {
         .thenCompose(query -> search(call, query, count, sight -> run(call, query, sight, count)))
         .thenCompose(found ->
             hasAggregations(found)
-                ? CompletableFuture.supplyAsync(() -> summarized(found), call.eventLoop())
+                ? CompletableFuture.supplyAsync(() -> summarized(found, call), call.eventLoop())
                 : completedFuture(found));
   }
 
@@ -98,9 +101,15 @@ public final class SearchRoutes {
     return found.results().stream().anyMatch(result -> result.search().getAggregationsCount() > 0);
   }
 
-  private static Found summarized(Found found) {
-    return new Found(
-        found.results().stream().map(SearchResult::summarized).toList(), found.staleness());
+  private static Found summarized(Found found, Call call) {
+List<SearchResult> results = new ArrayList<>();
+long bytes = 0;
+for (SearchResult result : found.results()) {
+results.add(result.summarized());
+bytes += result.profile().page().getSerializedSize() + Summary.bytesOf(results.getLast().tallies().getFirst());
+call.memory().holdForReply(bytes);
+}
+return new Found(results, found.staleness());
   }
 
   private JsonNode openCursors(JsonNode query, Count count) {
