@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import java.util.function.Supplier;
+
 import io.freshet.search.index.column.Snapshot;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
@@ -14,14 +16,15 @@ final class SweepingTest implements IntPredicate {
   private static final int ITEMS_PER_TEST = 16;
 
   private final IntPredicate test;
-  private final int items;
+  private final Supplier<FixedBitSet> sweep;
   private int testsLeft;
   private @Nullable FixedBitSet passing;
 
   SweepingTest(ColumnTest test, Snapshot snapshot) {
     this.test = test.at(snapshot);
-    items = snapshot.items();
-    testsLeft = items / ITEMS_PER_TEST;
+    int items = snapshot.items();
+testsLeft = items / ITEMS_PER_TEST;
+sweep = test instanceof ColumnTest.Range(NumberColumn field, long min, long max) ? () -> field.at(snapshot).passing(items, value -> Long.compareUnsigned(value - min, max - min) <= 0) : () -> sweep(this.test, items);
   }
 
   @Override
@@ -30,7 +33,7 @@ final class SweepingTest implements IntPredicate {
       if (testsLeft-- > 0) {
         return test.test(ordinal);
       }
-      passing = sweep(test, items);
+      passing = sweep.get();
     }
     return passing.get(ordinal);
   }

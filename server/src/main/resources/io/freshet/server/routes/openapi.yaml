@@ -72,7 +72,7 @@ paths:
                     by: {enum: [rank, sort]}
                     limit: {type: integer, default: 10}
                     offset: {type: integer, default: 0}
-                wait_for: {type: [string, array], items: {type: string}}
+                wait_for: {description: "A token, or a list of them."}
                 timeout_ms: {type: integer}
                 max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
       responses:
@@ -459,7 +459,7 @@ paths:
         "200":
           description: The schema.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Schema"}}
+            application/json: {schema: {$ref: "#/components/schemas/GroupsAndFields"}}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: applyConfiguration
@@ -1315,11 +1315,11 @@ components:
       items:
         type: object
         required: [kind, name, value]
-        properties: {kind: {enum: [checkpoint, epoch, floors, folded, gap, import, key, letter, microseconds, read, snapshots, spelling, writer]}, name: {type: string}, value: {type: object}}
+        properties: {kind: {enum: [checkpoint, epoch, floors, folded, gap, import, key, letter, microseconds, read, snapshots, spelling, writer]}, name: {type: string}, value: {type: object, additionalProperties: true}}
     Version:
       oneOf:
-        - {type: integer, minimum: 0}
-        - {type: array, minItems: 1, items: {type: integer, minimum: 0}}
+        - {type: integer, format: int64, minimum: 0}
+        - {type: array, minItems: 1, items: {type: integer, format: int64, minimum: 0}}
     Names: {type: array, items: {type: string}}
     Change:
       description: One line. It has one of version, announce, expect, add and patch, or is an as-of row.
@@ -1330,7 +1330,7 @@ components:
         id: {type: string}
         group: {type: string}
         version: {$ref: "#/components/schemas/Version"}
-        fields: {type: object}
+        fields: {type: object, additionalProperties: true}
         children:
           description: For a group with `many`, in place of `fields`. By its key, each child's fields, or null to remove it.
           type: object
@@ -1338,18 +1338,14 @@ components:
         complete: {type: boolean, description: "With `children`, also removes the item's other children that have lower versions."}
         announce: {$ref: "#/components/schemas/Version"}
         expect: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}
-        add: {type: object}
-        patch: {type: object}
+        add: {type: object, additionalProperties: true}
+        patch: {type: object, additionalProperties: true}
         delete: {const: true}
         create: {type: boolean, description: Lets a put of the owner group start a new item under a deleted id.}
-        life:
-          description: Which of the items that have had this id the line is for.
-          oneOf:
-            - {$ref: "#/components/schemas/Version"}
-            - {type: string, description: An ISO 8601 time.}
+        life: {description: "Which of the items that have had this id the line is for. It is a version, or an ISO 8601 time."}
         restore: {$ref: "#/components/schemas/Version", description: Only in an administrator's bulk rows.}
         writer: {type: string}
-        seq: {type: integer, minimum: 0}
+        seq: {type: integer, format: int64, minimum: 0}
     Answer:
       type: object
       required: [outcome]
@@ -1358,7 +1354,7 @@ components:
         outcome: {enum: [applied, duplicate, superseded, conflict, deleted, invalid, throttled, unavailable]}
         version: {$ref: "#/components/schemas/Version"}
         token: {type: string}
-        fields: {type: object, description: The stored value on a conflict.}
+        fields: {type: object, additionalProperties: true, description: The stored value on a conflict.}
         line: {type: integer, description: The number of a line that failed.}
         reason: {type: string}
     Record:
@@ -1374,15 +1370,21 @@ components:
             additionalProperties: false
             properties:
               version: {$ref: "#/components/schemas/Version"}
-              fields: {type: object}
+              fields: {type: object, additionalProperties: true}
               pending: {$ref: "#/components/schemas/Version"}
               stale: {const: true}
         lagging: {const: true, description: In a get.}
         lagging_shards: {type: array, items: {type: integer}, description: In a get.}
         stale_sources: {$ref: "#/components/schemas/StaleSources"}
         score: {type: number, description: In a search hit.}
-        highlights: {type: object, description: In a search hit.}
-        explanation: {type: object, description: In a search hit.}
+        sort_values: {type: array, items: {}, description: In a search hit.}
+        highlights:
+          description: In a search hit.
+          type: object
+          additionalProperties:
+            type: array
+            items: {type: object, required: [text, match], properties: {text: {type: string}, match: {type: boolean}}}
+        explanation: {type: object, additionalProperties: true, description: In a search hit.}
         visibility: {enum: [visible, hidden, deleted], description: In the feed.}
         hidden: {const: true, description: In a get or a search hit with include_hidden.}
     StagingRow:
@@ -1400,7 +1402,7 @@ components:
             additionalProperties: false
             properties:
               version: {$ref: "#/components/schemas/Version"}
-              fields: {type: object}
+              fields: {type: object, additionalProperties: true}
               owed: {$ref: "#/components/schemas/Version"}
               source_version: {$ref: "#/components/schemas/Version"}
               withdrawn: {const: true}
@@ -1422,15 +1424,22 @@ components:
         suggest: {type: boolean}
         include_hidden: {type: boolean, description: It needs the role hidden.}
         explain: {type: boolean}
-        search_in: {type: [array, object]}
+        search_in: {description: "A list of text fields, or each with its weight."}
         without: {type: string}
         prefix: {type: boolean}
         typos: {type: boolean}
-        filter: {type: [object, array], items: {type: object}}
-        boost: {type: object}
-        boost_when: {type: array, items: {type: object, required: [filter, factor]}}
+        filter: {$ref: "#/components/schemas/Filter"}
+        query: {$ref: "#/components/schemas/Tree"}
+        post_filter: {$ref: "#/components/schemas/Filter"}
+        aggregations: {type: object, additionalProperties: {$ref: "#/components/schemas/Aggregation"}}
+        boost:
+          type: object
+          additionalProperties:
+            type: object
+            properties: {weight: {type: number}, min: {}, max: {}, half: {}, half_life: {type: string}, origin: {}}
+        boost_when: {type: array, items: {type: object, required: [filter, factor], properties: {filter: {$ref: "#/components/schemas/Filter"}, factor: {type: number}}}}
         pin: {type: array, items: {type: string}}
-        collapse: {type: object, required: [field]}
+        collapse: {type: object, required: [field], properties: {field: {type: string}, limit: {type: integer}, join_missing: {type: boolean}}}
         rerank:
           type: object
           required: [score]
@@ -1445,18 +1454,101 @@ components:
             values: {type: array, items: {type: number}}
             id: {type: string, description: "In place of values: the item whose neighbours are wanted."}
         profile: {type: boolean}
-        sort: {$ref: "#/components/schemas/Names"}
+        sort: {type: array, items: {description: "A key such as `engagement.views:desc`, or an object with its settings."}}
+        sort_values: {type: boolean}
         limit: {type: integer}
         offset: {type: integer}
-        after: {type: string}
+        after: {description: "The `next` of the page before, or a list of sort values."}
         count: {type: boolean}
-        facets: {type: [array, object]}
-        highlight: {$ref: "#/components/schemas/Names"}
+        facets: {description: "A list of fields, or each with its settings."}
+        highlight: {description: "A list of fields, or each with its settings."}
         fields: {$ref: "#/components/schemas/Names"}
-        wait_for: {type: [string, array], items: {type: string}}
+        wait_for: {description: "A token, or a list of them."}
         timeout_ms: {type: integer}
         max_lag_ms: {$ref: "#/components/schemas/MaxLag"}
         partial: {type: boolean}
+    Filter:
+      description: Conditions by the names of fields, which must all hold. A list of such objects is taken too.
+      type: object
+      additionalProperties: true
+    Tree:
+      description: A node of a query tree. docs/queries.md explains each key.
+      type: object
+      properties:
+        words: {type: string}
+        phrase: {type: string}
+        pattern: {type: string}
+        in: {description: "A text field, a list of them, or each with its weight."}
+        at_least: {type: integer}
+        prefix: {type: boolean}
+        typos: {description: "True, or an object with the settings."}
+        slop: {type: integer}
+        joined: {type: boolean}
+        filter: {$ref: "#/components/schemas/Filter"}
+        all: {type: array, items: {$ref: "#/components/schemas/Tree"}}
+        any: {type: array, items: {$ref: "#/components/schemas/Tree"}}
+        none: {type: array, items: {$ref: "#/components/schemas/Tree"}}
+        best: {type: array, items: {$ref: "#/components/schemas/Tree"}}
+        others: {type: number}
+        query: {$ref: "#/components/schemas/Tree"}
+        functions: {type: array, items: {type: object, additionalProperties: true}}
+        among_functions: {type: string}
+        with_score: {type: string}
+        max: {type: number}
+        weight: {type: number}
+    Aggregation:
+      description: It has one of the first five keys. docs/aggregations.md explains each.
+      type: object
+      properties:
+        stats: {type: string}
+        values: {type: string}
+        histogram: {type: string}
+        ranges: {type: string}
+        filters: {type: object, additionalProperties: {$ref: "#/components/schemas/Filter"}}
+        size: {type: integer}
+        depth: {type: integer}
+        include: {}
+        exclude: {}
+        order: {}
+        min_count: {type: integer}
+        missing: {}
+        interval: {}
+        offset: {}
+        time_zone: {type: string}
+        from: {}
+        to: {}
+        between: {type: object, additionalProperties: {type: object, properties: {from: {}, to: {}}}}
+        ignore_query: {type: boolean}
+        aggregations: {type: object, additionalProperties: {$ref: "#/components/schemas/Aggregation"}}
+    Aggregated:
+      description: The figures of `stats`, or the buckets of another aggregation.
+      type: object
+      additionalProperties: false
+      properties:
+        count: {type: integer, format: int64}
+        min: {}
+        max: {}
+        avg: {}
+        sum: {type: number}
+        others: {type: integer, format: int64}
+        exact: {type: boolean}
+        buckets:
+          type: array
+          items:
+            type: object
+            required: [key, count]
+            properties:
+              key: {}
+              count: {type: integer, format: int64}
+              aggregations: {type: object, additionalProperties: {$ref: "#/components/schemas/Aggregated"}}
+    Facet:
+      type: object
+      required: [buckets, exact]
+      properties:
+        exact: {type: boolean}
+        buckets:
+          type: array
+          items: {type: object, required: [count], properties: {value: {}, from: {}, to: {}, count: {type: integer, format: int64}}}
     MaxLag:
       description: Fails with `stale` if any source or shard may be further behind, or a source has a gap.
       type: integer
@@ -1472,8 +1564,9 @@ components:
         hits: {type: array, items: {$ref: "#/components/schemas/Record"}}
         cut: {type: string}
         next: {type: string}
-        total: {type: integer}
-        facets: {type: object}
+        total: {type: integer, format: int64}
+        facets: {type: object, additionalProperties: {$ref: "#/components/schemas/Facet"}}
+        aggregations: {type: object, additionalProperties: {$ref: "#/components/schemas/Aggregated"}}
         partial: {const: true}
         missing_shards: {type: array, items: {type: integer}}
         lagging: {const: true}
@@ -1481,7 +1574,7 @@ components:
         stale_sources: {$ref: "#/components/schemas/StaleSources"}
         provisional_scores: {const: true}
         suggestion: {type: string}
-        profile: {type: object, description: Milliseconds by stage and by node.}
+        profile: {type: object, additionalProperties: true, description: Milliseconds by stage and by node.}
         took_ms: {type: number}
         request_id: {$ref: "#/components/schemas/RequestId"}
     RequestId:
@@ -1506,7 +1599,7 @@ components:
         step: {type: string, description: "What a backup or a restore is doing. Their group is empty."}
         seconds_left: {type: integer}
         updated_at: {type: string, format: date-time}
-    Schema:
+    GroupsAndFields:
       type: object
       required: [version, owner, groups]
       additionalProperties: false
@@ -1523,7 +1616,7 @@ components:
               connector: {type: string, description: "The type of the source that fills the group, or lookup."}
               fields:
                 type: object
-                additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, vector, json]}
+                additionalProperties: {enum: [text, keyword, long, double, boolean, timestamp, geo_point, vector, json]}
               can_hide: {type: array, items: {type: string}, description: The fields whose values can hide an item.}
               links: {type: array, items: {type: string}, description: The fields that name the parent of a linked group.}
               serve: {type: array, items: {type: string}, description: The fields between whose times an item is served.}
@@ -1532,7 +1625,7 @@ components:
               hide_when:
                 type: object
                 description: By field, the values that hide an item.
-                additionalProperties: {type: array, items: {type: [string, integer, boolean]}}
+                additionalProperties: {type: array, items: {}}
     Key:
       type: object
       required: [name, roles]
@@ -1541,7 +1634,7 @@ components:
         name: {type: string}
         roles: {type: array, items: {enum: [search, hidden, write, feed, monitor, admin]}}
         groups: {$ref: "#/components/schemas/Names"}
-        filter: {type: object, description: "As in a search. The key reads only the items that pass it."}
+        filter: {type: object, additionalProperties: true, description: "As in a search. The key reads only the items that pass it."}
         fields: {$ref: "#/components/schemas/Names"}
         collections: {$ref: "#/components/schemas/Names"}
         suspended: {type: boolean, readOnly: true, description: Present while a recovery keeps the key out of force.}

@@ -94,7 +94,12 @@ public abstract class DocSet {
     return isListed() ? this : DocSets.EVERY;
   }
 
-  /** How many docs {@link #addTo} takes one by one over the segment, for each list it reads. */
+  /** A set that is listed, and lies within this one. */
+public DocSet subset() {
+return isListed() ? this : DocSets.NONE;
+}
+
+/** How many docs {@link #addTo} takes one by one over the segment, for each list it reads. */
   public long walkCost() {
     return 0;
   }

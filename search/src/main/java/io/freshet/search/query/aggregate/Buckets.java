@@ -89,30 +89,38 @@ final class Buckets implements Collector {
   public void collect(int[] ordinals, int[] owners, int count) {
     keys.read(ordinals, count);
     if (open.isEmpty()) {
-      for (int i = 0; i < keys.size; i++) {
-        table.count(owners[keys.items[i]], keys.values[i], 1);
-      }
-      return;
-    }
-    int waiting = 0;
-    for (int i = 0; i < keys.size; i++) {
-      int item = keys.items[i];
-      int bucket =
-          isCounted
-              ? table.find(owners[item], keys.values[i])
-              : table.count(owners[item], keys.values[i], 1);
-      handedOrdinals[waiting] = ordinals[item];
-      handedOwners[waiting] = asOwner(bucket);
-      waiting += handedOwners[waiting] == BucketTable.NONE ? 0 : 1;
-      if (waiting == BATCH || (waiting > 0 && i == keys.size - 1)) {
-        room.checkTime();
-        for (Collector collector : open) {
-          collector.collect(handedOrdinals, handedOwners, waiting);
-        }
-        waiting = 0;
-      }
-    }
-  }
+      count(owners, keys.items, keys.values, keys.size);
+return;
+}
+for (int from = 0; from < keys.size; from += BATCH) {
+int waiting = sortOut(ordinals, owners, from, Math.min(keys.size, from + BATCH));
+room.checkTime();
+for (Collector collector : waiting == 0 ? List.<Collector>of() : open) {
+collector.collect(handedOrdinals, handedOwners, waiting);
+}
+}
+}
+
+private void count(int[] owners, int[] items, long[] values, int size) {
+for (int i = 0; i < size; i++) {
+table.count(owners[items[i]], values[i], 1);
+}
+}
+
+/** Finds the buckets of some of the keys, and says how many items it has to hand on. */
+private int sortOut(int[] ordinals, int[] owners, int from, int to) {
+int[] items = keys.items;
+long[] values = keys.values;
+int waiting = 0;
+for (int i = from; i < to; i++) {
+int owner = owners[items[i]];
+int bucket = asOwner(isCounted ? table.find(owner, values[i]) : table.count(owner, values[i], 1));
+handedOrdinals[waiting] = ordinals[items[i]];
+handedOwners[waiting] = bucket;
+waiting += ~bucket >>> (Integer.SIZE - 1);
+}
+return waiting;
+}
 
   private int asOwner(int bucket) {
     return choosesFirst && bucket != BucketTable.NONE ? chosen[bucket] - 1 : bucket;
@@ -192,7 +200,7 @@ final class Buckets implements Collector {
     if (keys instanceof KeywordColumn keywords) {
       wire.setKeyword(keywords.keyword(table.keys[bucket]).utf8ToString());
     } else {
-      wire.setNumber(table.keys[bucket]);
+      wire.setNumber(keys.onTheWire(table.keys[bucket]));
     }
     room.takeForAnswer(Room.MESSAGE_BYTES + wire.getKeyword().length());
     inner.forEach(collector -> wire.addInner(collector.tally(asOwner(bucket))));

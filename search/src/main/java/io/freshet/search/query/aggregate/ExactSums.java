@@ -1,5 +1,7 @@
 package io.freshet.search.query.aggregate;
 
+import io.freshet.search.index.IndexFields;
+
 import java.math.BigInteger;
 
 /**
@@ -24,13 +26,39 @@ final class ExactSums {
     this.room = room;
   }
 
-  void addLong(int owner, long value) {
-    add(ONES, owner, value & DIGIT);
-    add(ONES + 1, owner, value >> DIGIT_BITS);
-  }
+  /**
+ * @param highest of the owners
+ */
+void addLongs(int[] owners, int highest, long[] values, int count) {
+add(ONES, highest, 0);
+add(ONES + 1, highest, 0);
+long[] low = digits[ONES];
+long[] high = digits[ONES + 1];
+if (highest == 0) {
+long lows = 0;
+long highs = 0;
+for (int i = 0; i < count; i++) {
+lows += values[i] & DIGIT;
+highs += values[i] >> DIGIT_BITS;
+}
+low[0] += lows;
+high[0] += highs;
+return;
+}
+for (int i = 0; i < count; i++) {
+low[owners[i]] += values[i] & DIGIT;
+high[owners[i]] += values[i] >> DIGIT_BITS;
+}
+}
 
-  /** It is finite. */
-  void addDouble(int owner, double value) {
+/** They are finite, and encoded as the index encodes them. */
+void addDoubles(int[] owners, long[] values, int count) {
+for (int i = 0; i < count; i++) {
+addDouble(owners[i], IndexFields.toDouble(values[i]));
+}
+}
+
+  private void addDouble(int owner, double value) {
     if (value != 0) {
       int exponent = Math.max(Double.MIN_EXPONENT, Math.getExponent(value)) - FRACTION_BITS;
       long fraction = Double.doubleToRawLongBits(value) & ((1L << FRACTION_BITS) - 1);

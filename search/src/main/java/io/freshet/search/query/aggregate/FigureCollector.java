@@ -1,7 +1,7 @@
 package io.freshet.search.query.aggregate;
 
-import io.freshet.search.index.IndexFields;
 import io.freshet.search.query.wire.Aggregation;
+import java.util.Arrays;
 import io.freshet.search.query.wire.Figures;
 import io.freshet.search.query.wire.Tally;
 import io.freshet.search.query.wire.ValueSource;
@@ -19,6 +19,9 @@ final class FigureCollector implements Collector {
   private long[] counts = {};
   private long[] mins = {};
   private long[] maxes = {};
+
+  /** For each value that was read last. */
+  private int[] ownersOfValues = {};
 
   FigureCollector(Aggregation aggregation, Room room) {
     this.aggregation = aggregation;
@@ -39,22 +42,57 @@ final class FigureCollector implements Collector {
   @Override
   public void collect(int[] ordinals, int[] owners, int count) {
     column.read(ordinals, count);
-    boolean isDouble = aggregation.getSource().getType() == ValueType.DOUBLE;
-    for (int i = 0; i < column.size; i++) {
-      int owner = owners[column.items[i]];
-      long value = column.values[i];
-      if (owner >= counts.length) {
-        counts = room.grow(counts, owner + 1);
-        mins = room.grow(mins, counts.length);
-        maxes = room.grow(maxes, counts.length);
+    int size = column.size;
+    ownersOfValues = room.grow(ownersOfValues, size);
+    int highest = 0;
+    for (int i = 0; i < size; i++) {
+      ownersOfValues[i] = owners[column.items[i]];
+      highest = Math.max(highest, ownersOfValues[i]);
+    }
+    makeRoomFor(highest);
+    if (highest == 0) {
+      addToFirst(column.values, size);
+    } else {
+      add(ownersOfValues, column.values, size);
+    }
+    if (aggregation.getSource().getType() == ValueType.DOUBLE) {
+      sums.addDoubles(ownersOfValues, column.values, size);
+    } else {
+      sums.addLongs(ownersOfValues, highest, column.values, size);
+    }
+  }
+
+  private void makeRoomFor(int owner) {
+    int known = counts.length;
+    counts = room.grow(counts, owner + 1);
+    mins = room.grow(mins, owner + 1);
+    maxes = room.grow(maxes, owner + 1);
+    Arrays.fill(mins, known, mins.length, Long.MAX_VALUE);
+    Arrays.fill(maxes, known, maxes.length, Long.MIN_VALUE);
+  }
+
+  /** With one owner, no step waits for the store of the one before. */
+  private void addToFirst(long[] values, int size) {
+    long min = mins[0];
+    long max = maxes[0];
+    for (int i = 0; i < size; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    counts[0] += size;
+    mins[0] = min;
+    maxes[0] = max;
+  }
+
+  private void add(int[] owners, long[] values, int size) {
+    for (int i = 0; i < size; i++) {
+      int owner = owners[i];
+      counts[owner]++;
+      if (values[i] < mins[owner]) {
+        mins[owner] = values[i];
       }
-      boolean isFirst = counts[owner]++ == 0;
-      mins[owner] = isFirst ? value : Math.min(mins[owner], value);
-      maxes[owner] = isFirst ? value : Math.max(maxes[owner], value);
-      if (isDouble) {
-        sums.addDouble(owner, IndexFields.toDouble(value));
-      } else {
-        sums.addLong(owner, value);
+      if (values[i] > maxes[owner]) {
+        maxes[owner] = values[i];
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.aggregate;
 
+import java.util.function.ObjIntConsumer;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -36,21 +38,29 @@ final class Keys {
         ByValue choice = aggregation.getByValue();
         yield source.getType() == ValueType.KEYWORD
             ? new KeywordColumn(source, wantedKeywords(choice), room)
-            : new Derived(source, value -> value, wantedNumbers(choice), room);
+            : new Derived(source, (_, _) -> {}, wantedNumbers(choice), room);
       }
       case BY_INTERVAL -> {
         ByInterval by = aggregation.getByInterval();
         boolean isDouble = source.getType() == ValueType.DOUBLE;
         yield new Derived(
             source,
-            value -> Intervals.keyOf(by, isDouble ? IndexFields.toDouble(value) : (double) value),
-            _ -> true,
+            (values, count) -> {
+for (int i = 0; i < count; i++) {
+values[i] = Intervals.keyOf(by, isDouble ? IndexFields.toDouble(values[i]) : (double) values[i]);
+}
+}, null,
             room);
       }
       case BY_TIME -> {
-        room.take(Periods.BYTES);
-        yield new Derived(source, new Periods(aggregation.getByTime())::startOf, _ -> true, room);
-      }
+PeriodNumbers periods = new PeriodNumbers(new Periods(aggregation.getByTime()), room);
+yield new Derived(source, periods::toNumbers, null, room) {
+@Override
+long onTheWire(long key) {
+return periods.startOf(key);
+}
+};
+}
       case BY_RANGE -> new Ranges(source, aggregation.getByRange(), room);
       case BY_FILTER -> new Passing(aggregation.getByFilter().getFiltersList(), room);
       case FIGURES, KIND_NOT_SET -> throw new IllegalArgumentException("it has no buckets");
@@ -70,7 +80,11 @@ final class Keys {
     return new HashSet<>(Lists.transform(choice.getKeywordsList(), BytesRef::new))::contains;
   }
 
-  private static LongPredicate wantedNumbers(ByValue choice) {
+  /** Null if all are. */
+private static @Nullable LongPredicate wantedNumbers(ByValue choice) {
+if (!choice.hasInclude() && !choice.hasExclude()) {
+return null;
+}
     long[] included = Longs.toArray(choice.getInclude().getNumbersList());
     long[] excluded = Longs.toArray(choice.getExclude().getNumbersList());
     Arrays.sort(included);
@@ -81,16 +95,21 @@ final class Keys {
             && Arrays.binarySearch(excluded, number) < 0;
   }
 
-  /** Keys that never fall as the numbers rise, so that an item's equal keys follow one another. */
-  private static final class Derived extends Column {
+  /** Each key stands for a stretch of numbers, so an item's equal keys follow one another. */
+  private static class Derived extends Column {
     private final NumberColumn numbers;
-    private final LongUnaryOperator keyOf;
-    private final LongPredicate isWanted;
+    private final boolean isOfChildren;
 
-    Derived(ValueSource source, LongUnaryOperator keyOf, LongPredicate isWanted, Room room) {
+/** Replaces the first so many values by their keys. */
+private final ObjIntConsumer<long[]> toKeys;
+
+private final @Nullable LongPredicate isWanted;
+
+    Derived(ValueSource source, ObjIntConsumer<long[]> toKeys, @Nullable LongPredicate isWanted, Room room) {
       super(room);
       this.numbers = new NumberColumn(source, room);
-      this.keyOf = keyOf;
+      this.isOfChildren = source.getMany();
+this.toKeys = toKeys;
       this.isWanted = isWanted;
     }
 
@@ -102,12 +121,19 @@ final class Keys {
     @Override
     void read(int[] ordinals, int count) {
       numbers.read(ordinals, count);
-      size = 0;
-      for (int i = 0; i < numbers.size; i++) {
-        long key = keyOf.applyAsLong(numbers.values[i]);
+      toKeys.accept(numbers.values, numbers.size);
+if (!isOfChildren && isWanted == null) {
+values = numbers.values;
+items = numbers.items;
+size = numbers.size;
+return;
+}
+size = 0;
+for (int i = 0; i < numbers.size; i++) {
+long key = numbers.values[i];
         boolean isRepeat =
             size > 0 && items[size - 1] == numbers.items[i] && values[size - 1] == key;
-        if (!isRepeat && isWanted.test(key)) {
+        if (!isRepeat && (isWanted == null || isWanted.test(key))) {
           add(numbers.items[i], key);
         }
       }

@@ -1,5 +1,8 @@
 package io.freshet.search.query.aggregate;
 
+import com.google.common.math.LongMath;
+import java.math.RoundingMode;
+
 import io.freshet.search.query.wire.ByTime;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -13,27 +16,19 @@ import java.time.zone.ZoneRules;
 import java.util.Arrays;
 
 /**
- * The buckets of a histogram of times, for one thread. A period starts at each moment at which the
+ * The buckets of a histogram of times. A period starts at each moment at which the
  * zone's clocks show a whole unit, so an hour that they show twice is two periods. A day or a
  * longer unit starts only once. If the clocks skip its midnight, it starts when they do so.
  */
 public final class Periods {
-  private static final int REMEMBERED = 1 << 12;
-  static final int BYTES = 2 * Long.BYTES * REMEMBERED;
-
-  /** Times are remembered in slices, so many to a period. Few slices have a period's start. */
-  private static final int SLICES = 32;
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
-  private static final long MIXED = Long.MIN_VALUE;
 
   private final ByTime by;
   private final ZoneRules zone;
   private final long usualMillis;
   private final boolean isOfDays;
 
-  /** Pairs of a slice's number and the start that all its times have, or {@link #MIXED}. */
-  private long[] remembered = {};
 
   public Periods(ByTime by) {
     this.by = by;
@@ -51,15 +46,16 @@ public final class Periods {
           case YEAR -> 365 * DAY_MILLIS;
           case UNRECOGNIZED -> throw new IllegalArgumentException("a unit of a newer release");
         };
-    isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
+isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
   }
 
   /** The start of the period that has this time. Both count milliseconds. */
   public long startOf(long millis) {
-    return rememberedStart(millis - by.getOffsetMillis()) + by.getOffsetMillis();
+    return start(millis - by.getOffsetMillis()) + by.getOffsetMillis();
   }
 
-  /** The start of the period after the one that has this start. */
+  
+/** The start of the period after the one that has this start. */
   public long next(long start) {
     long step = Math.max(1, usualMillis / 4);
     for (long time = start + step; ; time += step) {
@@ -70,24 +66,15 @@ public final class Periods {
     }
   }
 
-  private long rememberedStart(long millis) {
-    if (remembered.length == 0) {
-      remembered = new long[2 * REMEMBERED];
-      Arrays.fill(remembered, MIXED);
-    }
-    long length = Math.max(1, usualMillis / SLICES);
-    long slice = Math.floorDiv(millis, length);
-    int at = 2 * (int) (slice & (REMEMBERED - 1));
-    if (remembered[at] != slice) {
-      long first = slice * length;
-      long last = first + length - 1;
-      long start = start(first);
-      remembered[at] = slice;
-      remembered[at + 1] =
-          start == start(last) && offsetAt(first) == offsetAt(last) ? start : MIXED;
-    }
-    return remembered[at + 1] == MIXED ? start(millis) : remembered[at + 1];
-  }
+/** Whether all the times from one to another surely have the same start. */
+boolean isWithinOne(long first, long last) {
+return startOf(first) == startOf(last) && offsetAt(first - by.getOffsetMillis()) == offsetAt(last - by.getOffsetMillis());
+}
+
+/** About how long one lasts. */
+long usualMillis() {
+return usualMillis;
+}
 
   private long offsetAt(long millis) {
     return 1000L * zone.getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();

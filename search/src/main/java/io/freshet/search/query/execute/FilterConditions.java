@@ -245,9 +245,10 @@ QueryTree.Node scoring(Query query) {
     return segment -> (segment.view().storedKeywords(field) == null ? single : listed).in(segment);
   }
 
-  private static Condition numbers(FieldId field, LongPredicate test) {
-    return segment ->
-        new PassingNumbers(segment.view().numbers(Segment.ref(field)), segment.contents(), test);
+  private Condition numbers(FieldId field, LongPredicate test) {
+take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+Map<Integer, PassingNumbers> byShard = new HashMap<>();
+return segment -> byShard.computeIfAbsent(segment.shard(), _ -> new PassingNumbers(segment.view(), Segment.ref(field), test)).in(segment.contents());
   }
 
   private static Condition hasText(FieldId field) {

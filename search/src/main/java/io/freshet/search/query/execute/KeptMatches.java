@@ -38,9 +38,14 @@ final class KeptMatches implements Condition {
         new MatchCollector() {
           @Override
           public void collect(int[] docs, int count) {
-            for (int i = 0; i < count; i++) {
-              bits.set(docs[i], true);
-            }
+            for (int i = 0; i < count; ) {
+int first = docs[i] & -Long.SIZE;
+long word = 0;
+for (; i < count && (docs[i] & -Long.SIZE) == first; i++) {
+word |= 1L << docs[i];
+}
+bits.add(first, word);
+}
           }
 
           @Override
@@ -50,7 +55,14 @@ final class KeptMatches implements Condition {
           }
         };
     try {
-      matcher.search(List.of(segment), _ -> keeping);
+      // Most docs of a union are in one of its lists, and need none of its costly tests.
+DocSet all = matcher.matches(segment);
+DocSet sure = all.subset();
+matcher.search(segment, sure, () -> keeping);
+if (!all.isListed()) {
+DocBits found = bits.freeze();
+matcher.search(segment, found.size() == 0 ? all : DocSets.all(List.of(all, DocSets.not(found))), () -> keeping);
+}
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

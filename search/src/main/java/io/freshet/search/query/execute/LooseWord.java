@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.query.request.Typos;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -93,7 +95,12 @@ final class LooseWord {
 
   boolean accepts(String term) {
     BytesRef bytes = new BytesRef(term);
-    if (hasPattern) {
+    TextPattern pattern = question.pattern;
+if (pattern.hasNear() && pattern.getSwaps() && pattern.getFixedLetters() == 0 && bytes.length == term.length() && question.word.length == pattern.getNear().length()) {
+// For the few words of a page, an automaton takes longer to make than it saves.
+return isWord(bytes) && Typos.isNear(pattern.getNear(), term, pattern.getEdits(), false);
+}
+if (hasPattern) {
       compiled = compiled == null ? Patterns.compile(question.pattern) : compiled;
       return isWord(bytes) && Patterns.accepts(compiled, bytes);
     }

@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import java.util.Arrays;
+
 import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -144,11 +146,16 @@ return Scorers.weighted(node.in(segment), query.getWeight());
   private final class Leaf implements Scorer {
     private final WordQuery query;
     private final SegmentWords words;
-    private @Nullable WordBounds bounds;
+    
+/** Whether each doc that a list bounds above 0 may match. */
+private final boolean isAnyWord;
+
+private @Nullable WordBounds bounds;
 
     Leaf(WordQuery query, SegmentWords words) {
       this.query = query;
       this.words = words;
+isAnyWord = query.least == 1 && query.wanted.stream().allMatch(forms -> forms.getFirst().terms().length == 1);
     }
 
     @Override
@@ -161,18 +168,43 @@ return Scorers.weighted(node.in(segment), query.getWeight());
       return (float) words.score(doc, 0);
     }
 
-    @Override
-    public void bound(int[] docs, int count, float[] into) {
-      if (bounds == null) {
-        bounds = words.bounds(new WordBounds.Met(query.least, query.wanted.size()), null);
-      }
-      Batch batch = Batch.ofThisThread();
-      int found =
-          bounds.keepReaching(
-              0, candidates, Scorers.candidates(docs(), docs, count, candidates), batch);
-      for (int i = 0, next = 0; i < count; i++) {
-        into[i] = next < found && candidates[next] == docs[i] ? batch.bounds()[next++] : 0;
-      }
-    }
-  }
+private WordBounds bounds() {
+if (bounds == null) {
+bounds = words.bounds(new WordBounds.Met(query.least, query.wanted.size()), null);
+}
+return bounds;
+}
+
+@Override
+public void bound(int[] docs, int count, float[] into) {
+Batch batch = Batch.ofThisThread();
+if (isAnyWord) {
+// With nothing needed it keeps every doc in its place.
+bounds().keepReaching(0, docs, count, batch);
+System.arraycopy(batch.bounds(), 0, into, 0, count);
+return;
+}
+int found = bounds().keepReaching(0, candidates, Scorers.candidates(docs(), docs, count, candidates), batch);
+Arrays.fill(into, 0, count, 0);
+for (int next = 0, at = 0; next < found; next++) {
+at = Arrays.binarySearch(docs, at, count, candidates[next]);
+into[at] = batch.bounds()[next];
+}
+}
+
+@Override
+public void boundBlocks(int base, float[] into) {
+Batch batch = Batch.ofThisThread();
+bounds().boundBlocks(base, batch);
+System.arraycopy(batch.bounds(), 0, into, 0, DocSet.WINDOW_LONGS);
+if (!isAnyWord) {
+long[] window = batch.lifted();
+Arrays.fill(window, 0);
+docs().superset().addTo(window, base);
+for (int i = 0; i < window.length; i++) {
+into[i] = window[i] == 0 ? 0 : into[i];
+}
+}
+}
+}
 }

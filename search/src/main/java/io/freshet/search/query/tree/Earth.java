@@ -46,9 +46,8 @@ public final class Earth {
     return point -> {
       int lat = (int) (point >> Integer.SIZE);
       int lon = (int) point;
-      return lat >= south
-          && lat <= north
-          && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
+      // One comparison, which most points fail, so that the processor foresees it.
+return Integer.compareUnsigned(lat - south, north - south) <= 0 && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
           && (!area.hasCentre() || meters(area.getCentre(), point) <= area.getMeters());
     };
   }

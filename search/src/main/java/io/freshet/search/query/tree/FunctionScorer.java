@@ -1,5 +1,7 @@
 package io.freshet.search.query.tree;
 
+import java.util.Arrays;
+
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.Numbers;
@@ -59,7 +61,12 @@ public final class FunctionScorer implements Scorer {
     }
   }
 
-  private float withFunctions(double score, int doc) {
+  @Override
+public void boundBlocks(int base, float[] bounds) {
+Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, Float.MAX_VALUE);
+}
+
+private float withFunctions(double score, int doc) {
     double factor = Math.min(settings.getMost(), factorOf(doc));
     double combined = combine(settings.getWithScore(), score, factor);
     return Scorers.finite(

@@ -16,4 +16,7 @@ public interface Scorer {
    * any number that is not negative.
    */
   void bound(int[] docs, int count, float[] bounds);
+
+/** The same for each 64 docs of a window together.  */
+void boundBlocks(int base, float[] bounds);
 }

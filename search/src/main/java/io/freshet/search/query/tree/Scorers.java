@@ -1,5 +1,7 @@
 package io.freshet.search.query.tree;
 
+import java.util.function.BiConsumer;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocSet;
@@ -60,6 +62,10 @@ public final class Scorers {
     return (float) Math.min(score, Float.MAX_VALUE);
   }
 
+private static float finite(float score) {
+return Math.min(score, Float.MAX_VALUE);
+}
+
   /** Copies those of the docs that may be in a set, and says how many they are. */
   public static int candidates(DocSet set, int[] docs, int count, int[] into) {
     System.arraycopy(docs, 0, into, 0, count);
@@ -79,6 +85,11 @@ public final class Scorers {
         bounds[i] = listed.contains(some[i]) ? value : 0;
       }
     }
+
+@Override
+public void boundBlocks(int base, float[] bounds) {
+Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, value);
+}
   }
 
   private record Weighted(Scorer inner, float weight) implements Scorer {
@@ -95,7 +106,17 @@ public final class Scorers {
     @Override
     public void bound(int[] docs, int count, float[] bounds) {
       inner.bound(docs, count, bounds);
-      for (int i = 0; i < count; i++) {
+weigh(bounds, count);
+}
+
+@Override
+public void boundBlocks(int base, float[] bounds) {
+inner.boundBlocks(base, bounds);
+weigh(bounds, DocSet.WINDOW_LONGS);
+}
+
+private void weigh(float[] bounds, int count) {
+for (int i = 0; i < count; i++) {
         bounds[i] = finite(weight * bounds[i]);
       }
     }
@@ -141,12 +162,21 @@ public final class Scorers {
 
     @Override
     public void bound(int[] some, int count, float[] bounds) {
-      own = ArrayUtil.grow(own, count);
+combine(count, bounds, (branch, into) -> branch.bound(some, count, into));
+}
+
+@Override
+public void boundBlocks(int base, float[] bounds) {
+combine(DocSet.WINDOW_LONGS, bounds, (branch, into) -> branch.boundBlocks(base, into));
+}
+
+private void combine(int count, float[] bounds, BiConsumer<Scorer, float[]> ask) {
+own = ArrayUtil.grow(own, count);
       sums = ArrayUtil.grow(sums, count);
       Arrays.fill(bounds, 0, count, 0);
       Arrays.fill(sums, 0, count, 0);
       for (Scorer branch : branches) {
-        branch.bound(some, count, own);
+        ask.accept(branch, own);
         for (int i = 0; i < count; i++) {
           bounds[i] = Math.max(bounds[i], own[i]);
           sums[i] += own[i];
