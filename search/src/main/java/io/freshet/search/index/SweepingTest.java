@@ -1,9 +1,8 @@
 package io.freshet.search.index;
 
-import java.util.function.Supplier;
-
 import io.freshet.search.index.column.Snapshot;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,14 @@ final class SweepingTest implements IntPredicate {
   SweepingTest(ColumnTest test, Snapshot snapshot) {
     this.test = test.at(snapshot);
     int items = snapshot.items();
-testsLeft = items / ITEMS_PER_TEST;
-sweep = test instanceof ColumnTest.Range(NumberColumn field, long min, long max) ? () -> field.at(snapshot).passing(items, value -> Long.compareUnsigned(value - min, max - min) <= 0) : () -> sweep(this.test, items);
+    testsLeft = items / ITEMS_PER_TEST;
+    sweep =
+        test instanceof ColumnTest.Range(NumberColumn field, long min, long max)
+            ? () ->
+                field
+                    .at(snapshot)
+                    .passing(items, value -> Long.compareUnsigned(value - min, max - min) <= 0)
+            : () -> sweep(this.test, items);
   }
 
   @Override

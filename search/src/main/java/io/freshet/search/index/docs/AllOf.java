@@ -70,11 +70,11 @@ final class AllOf extends DocSet {
   }
 
   @Override
-public DocSet subset() {
-return isListed() ? this : DocSets.all(Lists.transform(sets, DocSet::subset));
-}
+  public DocSet subset() {
+    return isListed() ? this : DocSets.all(Lists.transform(sets, DocSet::subset));
+  }
 
-@Override
+  @Override
   public long walkCost() {
     return sets.getLast().walkCost();
   }

@@ -85,11 +85,11 @@ final class AnyOf extends DocSet {
   }
 
   @Override
-public DocSet subset() {
-return isListed() ? this : DocSets.any(Lists.transform(sets, DocSet::subset));
-}
+  public DocSet subset() {
+    return isListed() ? this : DocSets.any(Lists.transform(sets, DocSet::subset));
+  }
 
-@Override
+  @Override
   public long walkCost() {
     long cost = 0;
     for (DocSet set : sets) {

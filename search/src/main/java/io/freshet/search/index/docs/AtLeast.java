@@ -67,11 +67,11 @@ final class AtLeast extends DocSet {
   }
 
   @Override
-public DocSet subset() {
-return isListed() ? this : DocSets.atLeast(least, Lists.transform(sets, DocSet::subset));
-}
+  public DocSet subset() {
+    return isListed() ? this : DocSets.atLeast(least, Lists.transform(sets, DocSet::subset));
+  }
 
-@Override
+  @Override
   public long walkCost() {
     return sets.stream().mapToLong(DocSet::walkCost).sum() / sets.size();
   }

@@ -95,11 +95,11 @@ public abstract class DocSet {
   }
 
   /** A set that is listed, and lies within this one. */
-public DocSet subset() {
-return isListed() ? this : DocSets.NONE;
-}
+  public DocSet subset() {
+    return isListed() ? this : DocSets.NONE;
+  }
 
-/** How many docs {@link #addTo} takes one by one over the segment, for each list it reads. */
+  /** How many docs {@link #addTo} takes one by one over the segment, for each list it reads. */
   public long walkCost() {
     return 0;
   }

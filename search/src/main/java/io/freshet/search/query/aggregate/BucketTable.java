@@ -6,9 +6,7 @@ import java.util.stream.IntStream;
 final class BucketTable {
   static final int NONE = -1;
 
-private static final int MOST_DIRECT = 1 << 16;
-
-
+  private static final int MOST_DIRECT = 1 << 16;
 
   private final Room room;
 
@@ -26,17 +24,17 @@ private static final int MOST_DIRECT = 1 << 16;
 
   private int size;
 
-/**
- * While the keys lie close together, it has the same as the slots, by the owner and then by so many
- * bits of the key above a base. Otherwise it is empty.
- */
-private int[] direct = {};
+  /**
+   * While the keys lie close together, it has the same as the slots, by the owner and then by so
+   * many bits of the key above a base. Otherwise it is empty.
+   */
+  private int[] direct = {};
 
-private int keyBits;
-private long base;
-private long lowestKey = Long.MAX_VALUE;
-private long highestKey = Long.MIN_VALUE;
-private boolean areKeysApart;
+  private int keyBits;
+  private long base;
+  private long lowestKey = Long.MAX_VALUE;
+  private long highestKey = Long.MIN_VALUE;
+  private boolean areKeysApart;
 
   BucketTable(Room room) {
     this.room = room;
@@ -52,36 +50,39 @@ private boolean areKeysApart;
   }
 
   int find(int owner, long key) {
-long place = directPlace(owner, key);
-return (place < direct.length ? direct[(int) place] : slots[slotOf(owner, key)]) - 1;
-}
+    long place = directPlace(owner, key);
+    return (place < direct.length ? direct[(int) place] : slots[slotOf(owner, key)]) - 1;
+  }
 
-private long directPlace(int owner, long key) {
-return (key - base) >>> keyBits == 0 ? (long) owner << keyBits | (key - base) : Long.MAX_VALUE;
-}
+  private long directPlace(int owner, long key) {
+    return (key - base) >>> keyBits == 0 ? (long) owner << keyBits | (key - base) : Long.MAX_VALUE;
+  }
 
-/** Enters the newest bucket. Where it does not fit, the array grows to twice what is needed. */
-private void addDirect(int owner, long key) {
-lowestKey = Math.min(lowestKey, key);
-highestKey = Math.max(highestKey, key);
-if (areKeysApart) {
-return;
-}
-if (directPlace(owner, key) < direct.length) {
-direct[(int) directPlace(owner, key)] = size;
-return;
-}
-long span = highestKey - lowestKey;
-keyBits = span < 0 || span > MOST_DIRECT ? Integer.SIZE - 1 : Long.SIZE - Long.numberOfLeadingZeros(span) + 1;
-base = lowestKey - ((1L << keyBits) - span) / 2;
-long length = (long) latest.length << keyBits;
-areKeysApart = length > MOST_DIRECT;
-room.take(Integer.BYTES * ((areKeysApart ? 0 : length) - direct.length));
-direct = new int[areKeysApart ? 0 : (int) length];
-for (int bucket = 0; !areKeysApart && bucket < size; bucket++) {
-direct[(int) directPlace(owners[bucket], keys[bucket])] = bucket + 1;
-}
-}
+  /** Enters the newest bucket. Where it does not fit, the array grows to twice what is needed. */
+  private void addDirect(int owner, long key) {
+    lowestKey = Math.min(lowestKey, key);
+    highestKey = Math.max(highestKey, key);
+    if (areKeysApart) {
+      return;
+    }
+    if (directPlace(owner, key) < direct.length) {
+      direct[(int) directPlace(owner, key)] = size;
+      return;
+    }
+    long span = highestKey - lowestKey;
+    keyBits =
+        span < 0 || span > MOST_DIRECT
+            ? Integer.SIZE - 1
+            : Long.SIZE - Long.numberOfLeadingZeros(span) + 1;
+    base = lowestKey - ((1L << keyBits) - span) / 2;
+    long length = (long) latest.length << keyBits;
+    areKeysApart = length > MOST_DIRECT;
+    room.take(Integer.BYTES * ((areKeysApart ? 0 : length) - direct.length));
+    direct = new int[areKeysApart ? 0 : (int) length];
+    for (int bucket = 0; !areKeysApart && bucket < size; bucket++) {
+      direct[(int) directPlace(owners[bucket], keys[bucket])] = bucket + 1;
+    }
+  }
 
   private int slotOf(int owner, long key) {
     int mask = slots.length - 1;
@@ -124,7 +125,7 @@ direct[(int) directPlace(owners[bucket], keys[bucket])] = bucket + 1;
       }
     }
     addDirect(owner, key);
-return size - 1;
+    return size - 1;
   }
 
   IntStream bucketsOf(int owner) {

@@ -90,37 +90,38 @@ final class Buckets implements Collector {
     keys.read(ordinals, count);
     if (open.isEmpty()) {
       count(owners, keys.items, keys.values, keys.size);
-return;
-}
-for (int from = 0; from < keys.size; from += BATCH) {
-int waiting = sortOut(ordinals, owners, from, Math.min(keys.size, from + BATCH));
-room.checkTime();
-for (Collector collector : waiting == 0 ? List.<Collector>of() : open) {
-collector.collect(handedOrdinals, handedOwners, waiting);
-}
-}
-}
+      return;
+    }
+    for (int from = 0; from < keys.size; from += BATCH) {
+      int waiting = sortOut(ordinals, owners, from, Math.min(keys.size, from + BATCH));
+      room.checkTime();
+      for (Collector collector : waiting == 0 ? List.<Collector>of() : open) {
+        collector.collect(handedOrdinals, handedOwners, waiting);
+      }
+    }
+  }
 
-private void count(int[] owners, int[] items, long[] values, int size) {
-for (int i = 0; i < size; i++) {
-table.count(owners[items[i]], values[i], 1);
-}
-}
+  private void count(int[] owners, int[] items, long[] values, int size) {
+    for (int i = 0; i < size; i++) {
+      table.count(owners[items[i]], values[i], 1);
+    }
+  }
 
-/** Finds the buckets of some of the keys, and says how many items it has to hand on. */
-private int sortOut(int[] ordinals, int[] owners, int from, int to) {
-int[] items = keys.items;
-long[] values = keys.values;
-int waiting = 0;
-for (int i = from; i < to; i++) {
-int owner = owners[items[i]];
-int bucket = asOwner(isCounted ? table.find(owner, values[i]) : table.count(owner, values[i], 1));
-handedOrdinals[waiting] = ordinals[items[i]];
-handedOwners[waiting] = bucket;
-waiting += ~bucket >>> (Integer.SIZE - 1);
-}
-return waiting;
-}
+  /** Finds the buckets of some of the keys, and says how many items it has to hand on. */
+  private int sortOut(int[] ordinals, int[] owners, int from, int to) {
+    int[] items = keys.items;
+    long[] values = keys.values;
+    int waiting = 0;
+    for (int i = from; i < to; i++) {
+      int owner = owners[items[i]];
+      int bucket =
+          asOwner(isCounted ? table.find(owner, values[i]) : table.count(owner, values[i], 1));
+      handedOrdinals[waiting] = ordinals[items[i]];
+      handedOwners[waiting] = bucket;
+      waiting += ~bucket >>> (Integer.SIZE - 1);
+    }
+    return waiting;
+  }
 
   private int asOwner(int bucket) {
     return choosesFirst && bucket != BucketTable.NONE ? chosen[bucket] - 1 : bucket;

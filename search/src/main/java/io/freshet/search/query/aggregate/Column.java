@@ -26,11 +26,11 @@ abstract class Column {
   abstract void read(int[] ordinals, int count);
 
   /** What a key is to other nodes. */
-long onTheWire(long key) {
-return key;
-}
+  long onTheWire(long key) {
+    return key;
+  }
 
-final void add(int item, long value) {
+  final void add(int item, long value) {
     if (size == values.length) {
       values = room.grow(values, size + 1);
       items = room.grow(items, values.length);

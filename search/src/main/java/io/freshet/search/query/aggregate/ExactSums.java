@@ -1,7 +1,6 @@
 package io.freshet.search.query.aggregate;
 
 import io.freshet.search.index.IndexFields;
-
 import java.math.BigInteger;
 
 /**
@@ -27,36 +26,36 @@ final class ExactSums {
   }
 
   /**
- * @param highest of the owners
- */
-void addLongs(int[] owners, int highest, long[] values, int count) {
-add(ONES, highest, 0);
-add(ONES + 1, highest, 0);
-long[] low = digits[ONES];
-long[] high = digits[ONES + 1];
-if (highest == 0) {
-long lows = 0;
-long highs = 0;
-for (int i = 0; i < count; i++) {
-lows += values[i] & DIGIT;
-highs += values[i] >> DIGIT_BITS;
-}
-low[0] += lows;
-high[0] += highs;
-return;
-}
-for (int i = 0; i < count; i++) {
-low[owners[i]] += values[i] & DIGIT;
-high[owners[i]] += values[i] >> DIGIT_BITS;
-}
-}
+   * @param highest of the owners
+   */
+  void addLongs(int[] owners, int highest, long[] values, int count) {
+    add(ONES, highest, 0);
+    add(ONES + 1, highest, 0);
+    long[] low = digits[ONES];
+    long[] high = digits[ONES + 1];
+    if (highest == 0) {
+      long lows = 0;
+      long highs = 0;
+      for (int i = 0; i < count; i++) {
+        lows += values[i] & DIGIT;
+        highs += values[i] >> DIGIT_BITS;
+      }
+      low[0] += lows;
+      high[0] += highs;
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      low[owners[i]] += values[i] & DIGIT;
+      high[owners[i]] += values[i] >> DIGIT_BITS;
+    }
+  }
 
-/** They are finite, and encoded as the index encodes them. */
-void addDoubles(int[] owners, long[] values, int count) {
-for (int i = 0; i < count; i++) {
-addDouble(owners[i], IndexFields.toDouble(values[i]));
-}
-}
+  /** They are finite, and encoded as the index encodes them. */
+  void addDoubles(int[] owners, long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      addDouble(owners[i], IndexFields.toDouble(values[i]));
+    }
+  }
 
   private void addDouble(int owner, double value) {
     if (value != 0) {

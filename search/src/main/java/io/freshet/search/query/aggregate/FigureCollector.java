@@ -1,11 +1,11 @@
 package io.freshet.search.query.aggregate;
 
 import io.freshet.search.query.wire.Aggregation;
-import java.util.Arrays;
 import io.freshet.search.query.wire.Figures;
 import io.freshet.search.query.wire.Tally;
 import io.freshet.search.query.wire.ValueSource;
 import io.freshet.search.query.wire.ValueType;
+import java.util.Arrays;
 
 /** Counts a field's values, and finds the lowest, the highest and the sum of its numbers. */
 final class FigureCollector implements Collector {

@@ -1,7 +1,5 @@
 package io.freshet.search.query.aggregate;
 
-import java.util.function.ObjIntConsumer;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -20,7 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
@@ -46,21 +44,24 @@ final class Keys {
         yield new Derived(
             source,
             (values, count) -> {
-for (int i = 0; i < count; i++) {
-values[i] = Intervals.keyOf(by, isDouble ? IndexFields.toDouble(values[i]) : (double) values[i]);
-}
-}, null,
+              for (int i = 0; i < count; i++) {
+                values[i] =
+                    Intervals.keyOf(
+                        by, isDouble ? IndexFields.toDouble(values[i]) : (double) values[i]);
+              }
+            },
+            null,
             room);
       }
       case BY_TIME -> {
-PeriodNumbers periods = new PeriodNumbers(new Periods(aggregation.getByTime()), room);
-yield new Derived(source, periods::toNumbers, null, room) {
-@Override
-long onTheWire(long key) {
-return periods.startOf(key);
-}
-};
-}
+        PeriodNumbers periods = new PeriodNumbers(new Periods(aggregation.getByTime()), room);
+        yield new Derived(source, periods::toNumbers, null, room) {
+          @Override
+          long onTheWire(long key) {
+            return periods.startOf(key);
+          }
+        };
+      }
       case BY_RANGE -> new Ranges(source, aggregation.getByRange(), room);
       case BY_FILTER -> new Passing(aggregation.getByFilter().getFiltersList(), room);
       case FIGURES, KIND_NOT_SET -> throw new IllegalArgumentException("it has no buckets");
@@ -81,10 +82,10 @@ return periods.startOf(key);
   }
 
   /** Null if all are. */
-private static @Nullable LongPredicate wantedNumbers(ByValue choice) {
-if (!choice.hasInclude() && !choice.hasExclude()) {
-return null;
-}
+  private static @Nullable LongPredicate wantedNumbers(ByValue choice) {
+    if (!choice.hasInclude() && !choice.hasExclude()) {
+      return null;
+    }
     long[] included = Longs.toArray(choice.getInclude().getNumbersList());
     long[] excluded = Longs.toArray(choice.getExclude().getNumbersList());
     Arrays.sort(included);
@@ -100,16 +101,20 @@ return null;
     private final NumberColumn numbers;
     private final boolean isOfChildren;
 
-/** Replaces the first so many values by their keys. */
-private final ObjIntConsumer<long[]> toKeys;
+    /** Replaces the first so many values by their keys. */
+    private final ObjIntConsumer<long[]> toKeys;
 
-private final @Nullable LongPredicate isWanted;
+    private final @Nullable LongPredicate isWanted;
 
-    Derived(ValueSource source, ObjIntConsumer<long[]> toKeys, @Nullable LongPredicate isWanted, Room room) {
+    Derived(
+        ValueSource source,
+        ObjIntConsumer<long[]> toKeys,
+        @Nullable LongPredicate isWanted,
+        Room room) {
       super(room);
       this.numbers = new NumberColumn(source, room);
       this.isOfChildren = source.getMany();
-this.toKeys = toKeys;
+      this.toKeys = toKeys;
       this.isWanted = isWanted;
     }
 
@@ -122,15 +127,15 @@ this.toKeys = toKeys;
     void read(int[] ordinals, int count) {
       numbers.read(ordinals, count);
       toKeys.accept(numbers.values, numbers.size);
-if (!isOfChildren && isWanted == null) {
-values = numbers.values;
-items = numbers.items;
-size = numbers.size;
-return;
-}
-size = 0;
-for (int i = 0; i < numbers.size; i++) {
-long key = numbers.values[i];
+      if (!isOfChildren && isWanted == null) {
+        values = numbers.values;
+        items = numbers.items;
+        size = numbers.size;
+        return;
+      }
+      size = 0;
+      for (int i = 0; i < numbers.size; i++) {
+        long key = numbers.values[i];
         boolean isRepeat =
             size > 0 && items[size - 1] == numbers.items[i] && values[size - 1] == key;
         if (!isRepeat && (isWanted == null || isWanted.test(key))) {

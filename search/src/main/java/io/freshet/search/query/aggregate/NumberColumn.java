@@ -22,7 +22,7 @@ final class NumberColumn extends Column {
   private final ValueSource source;
   private final long[] stored = new long[Collector.BATCH];
   private final long[] scratch = new long[Collector.BATCH];
-private @Nullable SearchView view;
+  private @Nullable SearchView view;
   private @Nullable Numbers numbers;
   private @Nullable FixedBitSet lacking;
 
@@ -45,13 +45,13 @@ private @Nullable SearchView view;
     Numbers column = requireNonNull(numbers);
     column.get(ordinals, count, stored);
     boolean isTime = source.getType() == ValueType.TIMESTAMP;
-if (!source.getMany() && lacking == null && takeSingles(column, ordinals, count)) {
-for (int i = 0; isTime && i < size; i++) {
-values[i] = Math.floorDiv(values[i], 1000);
-}
-return;
-}
-size = 0;
+    if (!source.getMany() && lacking == null && takeSingles(column, ordinals, count)) {
+      for (int i = 0; isTime && i < size; i++) {
+        values[i] = Math.floorDiv(values[i], 1000);
+      }
+      return;
+    }
+    size = 0;
     for (int i = 0; i < count; i++) {
       if (!column.isValue(ordinals[i], stored[i])) {
         if (lacking != null && lacking.get(ordinals[i])) {
@@ -68,20 +68,20 @@ size = 0;
   }
 
   /** Takes the values without a branch, unless one may be the lowest long. */
-private boolean takeSingles(Numbers column, int[] ordinals, int count) {
-long[] taken = values;
-int[] places = items;
-int kept = 0;
-for (int i = 0; i < count; i++) {
-taken[kept] = stored[i];
-places[kept] = i;
-kept += stored[i] == Long.MIN_VALUE ? 0 : 1;
-}
-size = kept;
-return kept == count || !column.hasLowest(ordinals, count, scratch);
-}
+  private boolean takeSingles(Numbers column, int[] ordinals, int count) {
+    long[] taken = values;
+    int[] places = items;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      taken[kept] = stored[i];
+      places[kept] = i;
+      kept += stored[i] == Long.MIN_VALUE ? 0 : 1;
+    }
+    size = kept;
+    return kept == count || !column.hasLowest(ordinals, count, scratch);
+  }
 
-private long[] ofChildren(int ordinal) {
+  private long[] ofChildren(int ordinal) {
     Fields group = requireNonNull(view).value(ordinal, source.getField().getGroup());
     Object value = group == null ? null : group.get(source.getField().getField());
     return (value instanceof List<?> list ? list.stream() : Stream.ofNullable(value))

@@ -1,8 +1,8 @@
 package io.freshet.search.query.aggregate;
 
-import java.util.Arrays;
 import com.google.common.math.LongMath;
 import java.math.RoundingMode;
+import java.util.Arrays;
 
 /**
  * Numbers periods from 0 as it meets them. Working out a period's start takes long, so it remembers
@@ -24,7 +24,8 @@ final class PeriodNumbers {
   PeriodNumbers(Periods periods, Room room) {
     this.periods = periods;
     room.take((Long.BYTES + Integer.BYTES) * REMEMBERED);
-    sliceBits = LongMath.log2(Math.max(1, periods.usualMillis() / SLICES_OF_A_PERIOD), RoundingMode.FLOOR);
+    sliceBits =
+        LongMath.log2(Math.max(1, periods.usualMillis() / SLICES_OF_A_PERIOD), RoundingMode.FLOOR);
     starts = new BucketTable(room);
     Arrays.fill(slices, Long.MIN_VALUE);
   }
@@ -37,7 +38,8 @@ final class PeriodNumbers {
       if (slices[at] != slice) {
         long first = slice << sliceBits;
         slices[at] = slice;
-        numbers[at] = periods.isWithinOne(first, first + (1L << sliceBits) - 1) ? numberOf(first) : MIXED;
+        numbers[at] =
+            periods.isWithinOne(first, first + (1L << sliceBits) - 1) ? numberOf(first) : MIXED;
       }
       times[i] = numbers[at] == MIXED ? numberOf(times[i]) : numbers[at];
     }

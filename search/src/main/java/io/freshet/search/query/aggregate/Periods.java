@@ -1,8 +1,5 @@
 package io.freshet.search.query.aggregate;
 
-import com.google.common.math.LongMath;
-import java.math.RoundingMode;
-
 import io.freshet.search.query.wire.ByTime;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -13,12 +10,11 @@ import java.time.ZoneId;
 import java.time.temporal.IsoFields;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.util.Arrays;
 
 /**
- * The buckets of a histogram of times. A period starts at each moment at which the
- * zone's clocks show a whole unit, so an hour that they show twice is two periods. A day or a
- * longer unit starts only once. If the clocks skip its midnight, it starts when they do so.
+ * The buckets of a histogram of times. A period starts at each moment at which the zone's clocks
+ * show a whole unit, so an hour that they show twice is two periods. A day or a longer unit starts
+ * only once. If the clocks skip its midnight, it starts when they do so.
  */
 public final class Periods {
 
@@ -28,7 +24,6 @@ public final class Periods {
   private final ZoneRules zone;
   private final long usualMillis;
   private final boolean isOfDays;
-
 
   public Periods(ByTime by) {
     this.by = by;
@@ -46,7 +41,7 @@ public final class Periods {
           case YEAR -> 365 * DAY_MILLIS;
           case UNRECOGNIZED -> throw new IllegalArgumentException("a unit of a newer release");
         };
-isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
+    isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
   }
 
   /** The start of the period that has this time. Both count milliseconds. */
@@ -54,8 +49,7 @@ isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
     return start(millis - by.getOffsetMillis()) + by.getOffsetMillis();
   }
 
-  
-/** The start of the period after the one that has this start. */
+  /** The start of the period after the one that has this start. */
   public long next(long start) {
     long step = Math.max(1, usualMillis / 4);
     for (long time = start + step; ; time += step) {
@@ -66,15 +60,16 @@ isOfDays = by.getUnit() != ByTime.Unit.FIXED && usualMillis >= DAY_MILLIS;
     }
   }
 
-/** Whether all the times from one to another surely have the same start. */
-boolean isWithinOne(long first, long last) {
-return startOf(first) == startOf(last) && offsetAt(first - by.getOffsetMillis()) == offsetAt(last - by.getOffsetMillis());
-}
+  /** Whether all the times from one to another surely have the same start. */
+  boolean isWithinOne(long first, long last) {
+    return startOf(first) == startOf(last)
+        && offsetAt(first - by.getOffsetMillis()) == offsetAt(last - by.getOffsetMillis());
+  }
 
-/** About how long one lasts. */
-long usualMillis() {
-return usualMillis;
-}
+  /** About how long one lasts. */
+  long usualMillis() {
+    return usualMillis;
+  }
 
   private long offsetAt(long millis) {
     return 1000L * zone.getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds();

@@ -26,10 +26,10 @@ public final class Summary {
   public static final int MOST_BUCKETS = 65_535;
 
   /** The most results of aggregations in one reply, counting those in every bucket. */
-private static final int MOST_TALLIES = 2 * MOST_BUCKETS;
+  private static final int MOST_TALLIES = 2 * MOST_BUCKETS;
 
-private int buckets;
-private int tallies;
+  private int buckets;
+  private int tallies;
 
   private Summary() {}
 
@@ -41,15 +41,18 @@ private int tallies;
   }
 
   /** About the heap that a summary takes, until it has been written. */
-public static long bytesOf(TallyBucket summary) {
-long bytes = Room.MESSAGE_BYTES + summary.getKeyword().length();
-for (Tally tally : summary.getInnerList()) {
-bytes += Room.MESSAGE_BYTES + tally.getName().length() + tally.getBucketsList().stream().mapToLong(Summary::bytesOf).sum();
-}
-return bytes;
-}
+  public static long bytesOf(TallyBucket summary) {
+    long bytes = (long) Room.MESSAGE_BYTES + summary.getKeyword().length();
+    for (Tally tally : summary.getInnerList()) {
+      bytes +=
+          Room.MESSAGE_BYTES
+              + tally.getName().length()
+              + tally.getBucketsList().stream().mapToLong(Summary::bytesOf).sum();
+    }
+    return bytes;
+  }
 
-public static boolean isExact(TallyBucket summary) {
+  public static boolean isExact(TallyBucket summary) {
     return summary.getInnerList().stream()
         .allMatch(tally ->
             !tally.getIsInexact() && tally.getBucketsList().stream().allMatch(Summary::isExact));

@@ -50,12 +50,17 @@ final class Conditions {
             + (search.getCount() ? 1 : 0)
             + search.getAggregationsCount();
     // Words in the flat form are ranked without finding all their matches.
-boolean keeps = passes > 1 && search.getLevel() > 0 && words.wanted.isEmpty() && !search.hasVector();
-ofTree = keeps ? new KeptMatches(allowed(matching), shards) : matching;
-boolean needsFilterAlone = search.getPinsCount() > 0 || search.hasProofread() || search.getAggregationsList().stream().anyMatch(one -> one.getByFilter().getIgnoresQuery());
-if (keeps && !needsFilterAlone) {
-restrictions.clear();
-}
+    boolean keeps =
+        passes > 1 && search.getLevel() > 0 && words.wanted.isEmpty() && !search.hasVector();
+    ofTree = keeps ? new KeptMatches(allowed(matching), shards) : matching;
+    boolean needsFilterAlone =
+        search.getPinsCount() > 0
+            || search.hasProofread()
+            || search.getAggregationsList().stream()
+                .anyMatch(one -> one.getByFilter().getIgnoresQuery());
+    if (keeps && !needsFilterAlone) {
+      restrictions.clear();
+    }
 
     postFilter = search.hasPostFilter() ? filters.of(search.getPostFilter()) : null;
     if (postFilter != null) {

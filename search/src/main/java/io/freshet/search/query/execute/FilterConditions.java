@@ -1,7 +1,5 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.query.wire.QueryReply;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -26,6 +24,7 @@ import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
 import io.freshet.search.query.wire.NumberSet;
 import io.freshet.search.query.wire.Query;
+import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SomeChild;
 import io.freshet.search.query.wire.TextPattern;
@@ -61,20 +60,20 @@ final class FilterConditions {
   }
 
   /** A search without trees may have so many, in its filter and its boosts, whatever the heap. */
-private static final int FREE_CONDITIONS = 600;
+  private static final int FREE_CONDITIONS = 600;
 
-private static final long BYTES_OF_A_STEP = 4 << 20;
+  private static final long BYTES_OF_A_STEP = 4 << 20;
 
-private final List<DependentGroup> dependents;
+  private final List<DependentGroup> dependents;
   private final Deadline deadline;
   private final SegmentCache cache;
-private final SearchMemory.Claim memory;
+  private final SearchMemory.Claim memory;
 
-/** What a condition takes at most, as a bit for each doc. */
-private final long bytesOfACondition;
+  /** What a condition takes at most, as a bit for each doc. */
+  private final long bytesOfACondition;
 
-private int conditions;
-private long uncountedBytes;
+  private int conditions;
+  private long uncountedBytes;
 
   private final Supplier<QueryTree> trees;
 
@@ -88,27 +87,27 @@ private long uncountedBytes;
     this.dependents = search.getDependentsList();
     this.deadline = shards.deadline();
     this.cache = cache;
-memory = shards.memory();
-bytesOfACondition = shards.segments().stream().mapToLong(Segment::maxDoc).sum() / Byte.SIZE;
+    memory = shards.memory();
+    bytesOfACondition = shards.segments().stream().mapToLong(Segment::maxDoc).sum() / Byte.SIZE;
     trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
   }
 
   /**
- * Counts heap that a large tree takes, a step at a time.
- *
- * @throws RefusedException if the search may not have it
- */
-void take(long bytes) {
-uncountedBytes += bytes;
-if (uncountedBytes > BYTES_OF_A_STEP) {
-if (!memory.tryList(uncountedBytes)) {
-throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
-}
-uncountedBytes = 0;
-}
-}
+   * Counts heap that a large tree takes, a step at a time.
+   *
+   * @throws RefusedException if the search may not have it
+   */
+  void take(long bytes) {
+    uncountedBytes += bytes;
+    if (uncountedBytes > BYTES_OF_A_STEP) {
+      if (!memory.tryList(uncountedBytes)) {
+        throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
+      }
+      uncountedBytes = 0;
+    }
+  }
 
-QueryTree.Node scoring(Query query) {
+  QueryTree.Node scoring(Query query) {
     return trees.get().of(query, Holds.SURELY);
   }
 
@@ -246,9 +245,13 @@ QueryTree.Node scoring(Query query) {
   }
 
   private Condition numbers(FieldId field, LongPredicate test) {
-take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
-Map<Integer, PassingNumbers> byShard = new HashMap<>();
-return segment -> byShard.computeIfAbsent(segment.shard(), _ -> new PassingNumbers(segment.view(), Segment.ref(field), test)).in(segment.contents());
+    take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    Map<Integer, PassingNumbers> byShard = new HashMap<>();
+    return segment ->
+        byShard
+            .computeIfAbsent(
+                segment.shard(), _ -> new PassingNumbers(segment.view(), Segment.ref(field), test))
+            .in(segment.contents());
   }
 
   private static Condition hasText(FieldId field) {
@@ -319,7 +322,7 @@ return segment -> byShard.computeIfAbsent(segment.shard(), _ -> new PassingNumbe
   }
 
   private Condition passing(ItemFilter filter) {
-take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
     return passing(isBesideIds ? filter.fleeting() : filter, deadline);
   }
 

@@ -39,13 +39,13 @@ final class KeptMatches implements Condition {
           @Override
           public void collect(int[] docs, int count) {
             for (int i = 0; i < count; ) {
-int first = docs[i] & -Long.SIZE;
-long word = 0;
-for (; i < count && (docs[i] & -Long.SIZE) == first; i++) {
-word |= 1L << docs[i];
-}
-bits.add(first, word);
-}
+              int first = docs[i] & -Long.SIZE;
+              long word = 0;
+              for (; i < count && (docs[i] & -Long.SIZE) == first; i++) {
+                word |= 1L << docs[i];
+              }
+              bits.add(first, word);
+            }
           }
 
           @Override
@@ -56,13 +56,16 @@ bits.add(first, word);
         };
     try {
       // Most docs of a union are in one of its lists, and need none of its costly tests.
-DocSet all = matcher.matches(segment);
-DocSet sure = all.subset();
-matcher.search(segment, sure, () -> keeping);
-if (!all.isListed()) {
-DocBits found = bits.freeze();
-matcher.search(segment, found.size() == 0 ? all : DocSets.all(List.of(all, DocSets.not(found))), () -> keeping);
-}
+      DocSet all = matcher.matches(segment);
+      DocSet sure = all.subset();
+      matcher.search(segment, sure, () -> keeping);
+      if (!all.isListed()) {
+        DocBits found = bits.freeze();
+        matcher.search(
+            segment,
+            found.size() == 0 ? all : DocSets.all(List.of(all, DocSets.not(found))),
+            () -> keeping);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

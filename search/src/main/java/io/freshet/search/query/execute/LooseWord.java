@@ -1,7 +1,5 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.query.request.Typos;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -12,6 +10,7 @@ import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
 import io.freshet.search.index.terms.TermCursor;
 import io.freshet.search.index.terms.TermList;
+import io.freshet.search.query.request.Typos;
 import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.QueryReply;
@@ -96,11 +95,15 @@ final class LooseWord {
   boolean accepts(String term) {
     BytesRef bytes = new BytesRef(term);
     TextPattern pattern = question.pattern;
-if (pattern.hasNear() && pattern.getSwaps() && pattern.getFixedLetters() == 0 && bytes.length == term.length() && question.word.length == pattern.getNear().length()) {
-// For the few words of a page, an automaton takes longer to make than it saves.
-return isWord(bytes) && Typos.isNear(pattern.getNear(), term, pattern.getEdits(), false);
-}
-if (hasPattern) {
+    if (pattern.hasNear()
+        && pattern.getSwaps()
+        && pattern.getFixedLetters() == 0
+        && bytes.length == term.length()
+        && question.word.length == pattern.getNear().length()) {
+      // For the few words of a page, an automaton takes longer to make than it saves.
+      return isWord(bytes) && Typos.isNear(pattern.getNear(), term, pattern.getEdits(), false);
+    }
+    if (hasPattern) {
       compiled = compiled == null ? Patterns.compile(question.pattern) : compiled;
       return isWord(bytes) && Patterns.accepts(compiled, bytes);
     }

@@ -1,14 +1,12 @@
 package io.freshet.search.query.execute;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Splitter;
-import io.freshet.model.TextLists;
-
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.freshet.model.Fields;
 import io.freshet.model.Row;
+import io.freshet.model.TextLists;
 import io.freshet.search.index.text.Token;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Highlight;
@@ -22,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Marks what a query looked for in each of some fields, also in lists and keywords. */
 final class Marker {
@@ -48,7 +47,8 @@ final class Marker {
       FieldId id = field.asked.getField().getField();
       Fields group = row.cell(id.getGroup()).fields();
       Object value = group == null ? null : group.get(id.getField());
-      elements(field, value).flatMap(text -> fragments(field, text).stream())
+      elements(field, value)
+          .flatMap(text -> fragments(field, text).stream())
           .limit(field.asked.hasFragments() ? field.asked.getFragments() : 1)
           .forEach(pieces ->
               highlights.add(Highlight.newBuilder().setField(id).addAllPieces(pieces).build()));
@@ -57,14 +57,15 @@ final class Marker {
   }
 
   /** A text holds the elements of a list, or the values of children, with a break after each. */
-private static Stream<String> elements(Field field, @Nullable Object value) {
-if (value instanceof String text && field.keywords.isEmpty()) {
-return Splitter.on(TextLists.BREAK).splitToStream(text);
-}
-return (value instanceof List<?> list ? list.stream() : Stream.ofNullable(value)).map(String.class::cast);
-}
+  private static Stream<String> elements(Field field, @Nullable Object value) {
+    if (value instanceof String text && field.keywords.isEmpty()) {
+      return Splitter.on(TextLists.BREAK).splitToStream(text);
+    }
+    return (value instanceof List<?> list ? list.stream() : Stream.ofNullable(value))
+        .map(String.class::cast);
+  }
 
-private static List<List<Piece>> fragments(Field field, String text) {
+  private static List<List<Piece>> fragments(Field field, String text) {
     if (field.keywords.stream().anyMatch(test -> test.test(text))) {
       return List.of(List.of(Piece.newBuilder().setText(text).setMatch(true).build()));
     }

@@ -1,7 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.Arrays;
-
 import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -15,6 +13,7 @@ import io.freshet.search.query.wire.Rescored;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.WordStatistics;
 import io.freshet.search.query.wire.Words;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -79,11 +78,16 @@ final class QueryTree {
           case RESCORED -> rescored(query.getRescored(), holds);
         };
     // A node that combines sets or bounds has a few windows of bits or numbers in each segment.
-long windows = query.hasFilter() ? 0 : 4L + Math.min(query.getBranches().getLeast(), query.getBranches().getAnyCount()) + (query.getWords().getAny() ? query.getWords().getLeast() : 0);
-return segment -> {
-filters.take(windows * Long.BYTES * DocSet.WINDOW_LONGS);
-return Scorers.weighted(node.in(segment), query.getWeight());
-};
+    long windows =
+        query.hasFilter()
+            ? 0
+            : 4L
+                + Math.min(query.getBranches().getLeast(), query.getBranches().getAnyCount())
+                + (query.getWords().getAny() ? query.getWords().getLeast() : 0);
+    return segment -> {
+      filters.take(windows * Long.BYTES * DocSet.WINDOW_LONGS);
+      return Scorers.weighted(node.in(segment), query.getWeight());
+    };
   }
 
   private List<Node> each(List<Query> queries, FilterConditions.Holds holds) {
@@ -146,16 +150,18 @@ return Scorers.weighted(node.in(segment), query.getWeight());
   private final class Leaf implements Scorer {
     private final WordQuery query;
     private final SegmentWords words;
-    
-/** Whether each doc that a list bounds above 0 may match. */
-private final boolean isAnyWord;
 
-private @Nullable WordBounds bounds;
+    /** Whether each doc that a list bounds above 0 may match. */
+    private final boolean isAnyWord;
+
+    private @Nullable WordBounds bounds;
 
     Leaf(WordQuery query, SegmentWords words) {
       this.query = query;
       this.words = words;
-isAnyWord = query.least == 1 && query.wanted.stream().allMatch(forms -> forms.getFirst().terms().length == 1);
+      isAnyWord =
+          query.least == 1
+              && query.wanted.stream().allMatch(forms -> forms.getFirst().terms().length == 1);
     }
 
     @Override
@@ -168,43 +174,46 @@ isAnyWord = query.least == 1 && query.wanted.stream().allMatch(forms -> forms.ge
       return (float) words.score(doc, 0);
     }
 
-private WordBounds bounds() {
-if (bounds == null) {
-bounds = words.bounds(new WordBounds.Met(query.least, query.wanted.size()), null);
-}
-return bounds;
-}
+    private WordBounds bounds() {
+      if (bounds == null) {
+        bounds = words.bounds(new WordBounds.Met(query.least, query.wanted.size()), null);
+      }
+      return bounds;
+    }
 
-@Override
-public void bound(int[] docs, int count, float[] into) {
-Batch batch = Batch.ofThisThread();
-if (isAnyWord) {
-// With nothing needed it keeps every doc in its place.
-bounds().keepReaching(0, docs, count, batch);
-System.arraycopy(batch.bounds(), 0, into, 0, count);
-return;
-}
-int found = bounds().keepReaching(0, candidates, Scorers.candidates(docs(), docs, count, candidates), batch);
-Arrays.fill(into, 0, count, 0);
-for (int next = 0, at = 0; next < found; next++) {
-at = Arrays.binarySearch(docs, at, count, candidates[next]);
-into[at] = batch.bounds()[next];
-}
-}
+    @Override
+    public void bound(int[] docs, int count, float[] into) {
+      Batch batch = Batch.ofThisThread();
+      if (isAnyWord) {
+        // With nothing needed it keeps every doc in its place.
+        bounds().keepReaching(0, docs, count, batch);
+        System.arraycopy(batch.bounds(), 0, into, 0, count);
+        return;
+      }
+      int found =
+          bounds()
+              .keepReaching(
+                  0, candidates, Scorers.candidates(docs(), docs, count, candidates), batch);
+      Arrays.fill(into, 0, count, 0);
+      for (int next = 0, at = 0; next < found; next++) {
+        at = Arrays.binarySearch(docs, at, count, candidates[next]);
+        into[at] = batch.bounds()[next];
+      }
+    }
 
-@Override
-public void boundBlocks(int base, float[] into) {
-Batch batch = Batch.ofThisThread();
-bounds().boundBlocks(base, batch);
-System.arraycopy(batch.bounds(), 0, into, 0, DocSet.WINDOW_LONGS);
-if (!isAnyWord) {
-long[] window = batch.lifted();
-Arrays.fill(window, 0);
-docs().superset().addTo(window, base);
-for (int i = 0; i < window.length; i++) {
-into[i] = window[i] == 0 ? 0 : into[i];
-}
-}
-}
-}
+    @Override
+    public void boundBlocks(int base, float[] into) {
+      Batch batch = Batch.ofThisThread();
+      bounds().boundBlocks(base, batch);
+      System.arraycopy(batch.bounds(), 0, into, 0, DocSet.WINDOW_LONGS);
+      if (!isAnyWord) {
+        long[] window = batch.lifted();
+        Arrays.fill(window, 0);
+        docs().superset().addTo(window, base);
+        for (int i = 0; i < window.length; i++) {
+          into[i] = window[i] == 0 ? 0 : into[i];
+        }
+      }
+    }
+  }
 }

@@ -1,7 +1,6 @@
 package io.freshet.search.query.execute;
 
 import io.freshet.search.index.docs.DocSet;
-
 import io.freshet.search.query.tree.Scorer;
 
 /** Ranks one segment's matches by a query tree. It scores only those whose bound could get in. */
@@ -26,17 +25,17 @@ final class TreeCollector implements MatchCollector {
   }
 
   @Override
-public void thin(long[] window, int base) {
-float needed = SLACK * top.worstScore() / boosts.ceiling();
-if (needed > 0) {
-scorer.boundBlocks(base, bounds);
-for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
-window[i] = bounds[i] < needed ? 0 : window[i];
-}
-}
-}
+  public void thin(long[] window, int base) {
+    float needed = SLACK * top.worstScore() / boosts.ceiling();
+    if (needed > 0) {
+      scorer.boundBlocks(base, bounds);
+      for (int i = 0; i < DocSet.WINDOW_LONGS; i++) {
+        window[i] = bounds[i] < needed ? 0 : window[i];
+      }
+    }
+  }
 
-@Override
+  @Override
   public void collect(int[] docs, int count) {
     deadline.check();
     scorer.bound(docs, count, bounds);

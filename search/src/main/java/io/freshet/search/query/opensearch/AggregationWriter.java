@@ -84,8 +84,8 @@ record AggregationWriter(JsonGenerator out, boolean typesKeys) {
       } else {
         out.writeNumberProperty(name, value);
         if (figures.getCount() > 0 && isStats && shape.type() == FieldType.BOOLEAN) {
-out.writeBooleanProperty(name + "_as_string", value != 0);
-} else if (figures.getCount() > 0 || !isStats) {
+          out.writeBooleanProperty(name + "_as_string", value != 0);
+        } else if (figures.getCount() > 0 || !isStats) {
           spelled(shape, value)
               .ifPresent(text -> out.writeStringProperty(name + "_as_string", text));
         }

@@ -41,11 +41,11 @@ final class Aggregations {
       ImmutableMap.of(
           "1s", "second", "1m", "minute", "1h", "hour", "1d", "day", "1w", "week", "1M", "month",
           "1q", "quarter", "1y", "year");
-  
-/** The most that a text may have which the reply repeats in every bucket above it. */
-static final int MOST_REPEATED_CHARS = 128;
 
-private static final int MOST = 128;
+  /** The most that a text may have which the reply repeats in every bucket above it. */
+  static final int MOST_REPEATED_CHARS = 128;
+
+  private static final int MOST = 128;
   private static final int MOST_LEVELS = 5;
   private static final int MOST_VALUES = 10_000;
   private static final String FIELD = "field";
@@ -89,9 +89,10 @@ private static final int MOST = 128;
       throw Literals.unsupported(given, "aggregation", kind, KINDS);
     }
     Input settings = clause.getValue();
-if (level > 1 && given.json().path("meta").toString().length() > MOST_REPEATED_CHARS) {
-throw given.refuse("within buckets, meta may have at most " + MOST_REPEATED_CHARS + " characters");
-}
+    if (level > 1 && given.json().path("meta").toString().length() > MOST_REPEATED_CHARS) {
+      throw given.refuse(
+          "within buckets, meta may have at most " + MOST_REPEATED_CHARS + " characters");
+    }
     ObjectNode own = Nodes.object();
     List<Shape> inner = translate(given, own, level + 1);
     if (FIGURES.contains(kind) && !inner.isEmpty()) {
@@ -199,8 +200,16 @@ throw given.refuse("within buckets, meta may have at most " + MOST_REPEATED_CHAR
       Map<String, Input> named = shape.isKeyed() ? new TreeMap<>(given.members(MOST)) : Map.of();
       (shape.isKeyed() ? named.values() : given.elements(MOST))
           .forEach(query -> filters.add(queries.filter(query)));
-      named.keySet().forEach(key -> shape.labels().add(Nodes.object().put("key", Literals.textAt(key, given).text(MOST_REPEATED_CHARS))));
-      Optional<String> otherKey = settings.optional("other_bucket_key").map(at -> at.text(MOST_REPEATED_CHARS));
+      named
+          .keySet()
+          .forEach(key ->
+              shape
+                  .labels()
+                  .add(
+                      Nodes.object()
+                          .put("key", Literals.textAt(key, given).text(MOST_REPEATED_CHARS))));
+      Optional<String> otherKey =
+          settings.optional("other_bucket_key").map(at -> at.text(MOST_REPEATED_CHARS));
       if (Literals.flag(settings, "other_bucket", otherKey.isPresent())) {
         ObjectNode others = Nodes.object();
         others
@@ -233,8 +242,7 @@ throw given.refuse("within buckets, meta may have at most " + MOST_REPEATED_CHAR
     switch (shape.kind()) {
       case "terms" -> terms(shape, field, own.put("values", field.name()));
       case "range", "date_range" -> Ranges.translate(shape, field, own.put("ranges", field.name()));
-      case "histogram", "date_histogram" ->
-          histogram(shape, own.put("histogram", field.name()));
+      case "histogram", "date_histogram" -> histogram(shape, own.put("histogram", field.name()));
       default -> {
         if (shape.type() == FieldType.KEYWORD && !shape.kind().equals("value_count")) {
           throw settings.refuse(
@@ -245,12 +253,11 @@ throw given.refuse("within buckets, meta may have at most " + MOST_REPEATED_CHAR
     }
   }
 
-  
   private static JsonNode value(Input given, NamedField field, Dates dates) {
-if (field.spec().type() == FieldType.LONG && !Literals.isWhole(given)) {
-throw given.refuse("expected a whole number, since " + field.name() + " is of type long");
-}
-return Literals.value(given, field, dates);
+    if (field.spec().type() == FieldType.LONG && !Literals.isWhole(given)) {
+      throw given.refuse("expected a whole number, since " + field.name() + " is of type long");
+    }
+    return Literals.value(given, field, dates);
   }
 
   private void terms(Shape shape, NamedField field, ObjectNode own) {
@@ -269,7 +276,13 @@ return Literals.value(given, field, dates);
             : Math.clamp(Literals.count(settings, "shard_size", 1), 1, MOST_VALUES));
     for (String key : List.of("include", "exclude")) {
       // OpenSearch takes an empty list of numbers for no list.
-settings.optional(key).filter(given -> shape.type() == FieldType.KEYWORD || !given.json().isArray() || !given.json().isEmpty()).ifPresent(given -> own.set(key, choice(given, field, shape.dates())));
+      settings
+          .optional(key)
+          .filter(given ->
+              shape.type() == FieldType.KEYWORD
+                  || !given.json().isArray()
+                  || !given.json().isEmpty())
+          .ifPresent(given -> own.set(key, choice(given, field, shape.dates())));
     }
     addOrder(shape, own);
   }
@@ -309,9 +322,12 @@ settings.optional(key).filter(given -> shape.type() == FieldType.KEYWORD || !giv
         .optional("extended_bounds")
         .ifPresent(bounds -> {
           // OpenSearch finds the bucket of a time before it adds the offset.
-Function<Input, JsonNode> read =
+          Function<Input, JsonNode> read =
               at ->
-                  isTime ? Dates.toJson(shape.dates().millisOrNumber(at) + own.get("offset").longValue(), 0) : DoubleNode.valueOf(Literals.number(at));
+                  isTime
+                      ? Dates.toJson(
+                          shape.dates().millisOrNumber(at) + own.get("offset").longValue(), 0)
+                      : DoubleNode.valueOf(Literals.number(at));
           Literals.withKeys(bounds, "min", "max")
               .optional("min")
               .ifPresent(at -> own.set("from", read.apply(at)));

@@ -170,11 +170,11 @@ final class Dates {
   }
 
   /** Here a number is always milliseconds, whatever the format. */
-long millisOrNumber(Input given) {
-return given.json().isNumber() ? Literals.decimal(given).longValue() : millis(given, false);
-}
+  long millisOrNumber(Input given) {
+    return given.json().isNumber() ? Literals.decimal(given).longValue() : millis(given, false);
+  }
 
-private long read(String text, boolean roundsUp) {
+  private long read(String text, boolean roundsUp) {
     for (Format format : formats) {
       DateTimeFormatter pattern = format.pattern;
       if (pattern != null) {

@@ -133,10 +133,10 @@ final class Literals {
   }
 
   static boolean isWhole(Input given) {
-return decimal(given).stripTrailingZeros().scale() <= 0;
-}
+    return decimal(given).stripTrailingZeros().scale() <= 0;
+  }
 
-/** A value as Freshet's own API takes it. A long loses its fraction. */
+  /** A value as Freshet's own API takes it. A long loses its fraction. */
   static JsonNode value(Input given, NamedField field, Dates dates) {
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     return switch (field.spec().type()) {

@@ -1,7 +1,5 @@
 package io.freshet.search.query.opensearch;
 
-import java.util.function.LongConsumer;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,6 +29,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -70,10 +69,11 @@ public final class OpenSearch {
    * The steps that write the properties {@code hits} and {@code aggregations}.
    *
    * @param results in the order of the collections
- * @param holds hears how much more heap the steps keep
+   * @param holds hears how much more heap the steps keep
    * @throws InvalidInputException if the aggregations have too many buckets
    */
-  public Iterable<Consumer<JsonGenerator>> answer(List<SearchResult> results, Style style, LongConsumer holds) {
+  public Iterable<Consumer<JsonGenerator>> answer(
+      List<SearchResult> results, Style style, LongConsumer holds) {
     Translation first = translations.firstEntry().getValue();
     List<Aggregation> aggregations =
         AggregationWriter.union(
@@ -81,7 +81,7 @@ public final class OpenSearch {
     TallyBucket summary =
         Summary.of(aggregations, results.stream().flatMap(one -> one.tallies().stream()).toList());
     holds.accept(Summary.bytesOf(summary));
-List<Hit> hits = page(results, first);
+    List<Hit> hits = page(results, first);
     Consumer<JsonGenerator> start =
         out -> {
           out.writeObjectPropertyStart("hits");

@@ -1,7 +1,5 @@
 package io.freshet.search.query.opensearch;
 
-import tools.jackson.databind.node.BooleanNode;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.freshet.model.config.FieldType;
@@ -17,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.NullNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -94,8 +93,13 @@ final class Sorts {
     if (missing.equals("_first")) {
       own.put("missing", "first");
     } else if (!missing.equals("_last")) {
-      boolean isBit = field.spec().type() == FieldType.BOOLEAN && List.of("0", "1").contains(missing);
-own.set("missing_as", isBit ? BooleanNode.valueOf(missing.equals("1")) : Literals.value(settings.required("missing"), field, dates));
+      boolean isBit =
+          field.spec().type() == FieldType.BOOLEAN && List.of("0", "1").contains(missing);
+      own.set(
+          "missing_as",
+          isBit
+              ? BooleanNode.valueOf(missing.equals("1"))
+              : Literals.value(settings.required("missing"), field, dates));
     }
     return new Key(
         own,
@@ -163,10 +167,7 @@ own.set("missing_as", isBit ? BooleanNode.valueOf(missing.equals("1")) : Literal
       case null -> nodes.numberNode(Literals.number(value));
       case DOUBLE -> nodes.numberNode(Literals.number(value));
       case KEYWORD -> nodes.stringNode(Literals.text(value));
-      case TIMESTAMP ->
-          Dates.toJson(
-              dates.millisOrNumber(value),
-              0);
+      case TIMESTAMP -> Dates.toJson(dates.millisOrNumber(value), 0);
       case BOOLEAN ->
           nodes.numberNode(
               value.json().isNumber()

@@ -156,8 +156,9 @@ final class Texts {
 
   private ObjectNode inText(String text) {
     int end = Token.allOf(text).stream().mapToInt(Token::end).max().orElse(0);
-// Whatever follows the last word ends it, but not in a phrase.
-boolean goesOn = kind == Kind.PHRASE_AND_PREFIX || (kind == Kind.WORDS_AND_PREFIX && end == text.length());
+    // Whatever follows the last word ends it, but not in a phrase.
+    boolean goesOn =
+        kind == Kind.PHRASE_AND_PREFIX || (kind == Kind.WORDS_AND_PREFIX && end == text.length());
     ObjectNode leaf = Nodes.object().put("joined", false).put("prefix", goesOn);
     String typed = goesOn ? text.substring(0, end) : text;
     if (kind == Kind.PHRASE || kind == Kind.PHRASE_AND_PREFIX) {

@@ -35,9 +35,9 @@ final class Translated extends org.apache.lucene.search.Query {
               .add(toNode(clause.query(), Optional.empty()));
         }
         if (bool.must.isEmpty() && bool.should.isEmpty()) {
-bool.must.add(Nodes.all());
-}
-yield bool.build(minimumShouldMatch);
+          bool.must.add(Nodes.all());
+        }
+        yield bool.build(minimumShouldMatch);
       }
       default -> Nodes.none();
     };

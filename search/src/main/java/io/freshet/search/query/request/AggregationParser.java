@@ -252,7 +252,8 @@ final class AggregationParser {
           long from = range.optional("from").map(at -> number(at, field)).orElse(Long.MIN_VALUE);
           Long to = range.optional("to").map(at -> number(at, field)).orElse(null);
           boolean isEmpty = to != null && to <= from;
-          by.addNames(bucketName(name, range)).addMins(isEmpty ? 1 : from)
+          by.addNames(bucketName(name, range))
+              .addMins(isEmpty ? 1 : from)
               .addMaxes(isEmpty ? 0 : to == null ? Long.MAX_VALUE : to - 1);
         });
   }
@@ -268,20 +269,21 @@ final class AggregationParser {
         .required("filters")
         .members(Limits.RANGES)
         .forEach((name, filter) ->
-            by.addNames(bucketName(name, filter)).addFilters(
+            by.addNames(bucketName(name, filter))
+                .addFilters(
                     filter.json().isObject() && filter.json().isEmpty()
                         ? Filter.getDefaultInstance()
                         : trees.filter(filter)));
   }
 
   private static String bucketName(String name, Input at) {
-if (name.length() > Limits.NAME_CHARS) {
-throw at.refuse("a name may have at most " + Limits.NAME_CHARS + " characters");
-}
-return name;
-}
+    if (name.length() > Limits.NAME_CHARS) {
+      throw at.refuse("a name may have at most " + Limits.NAME_CHARS + " characters");
+    }
+    return name;
+  }
 
-private static void addOrder(Aggregation.Builder aggregation, Input settings) {
+  private static void addOrder(Aggregation.Builder aggregation, Input settings) {
     for (Input key :
         settings.optional(ORDER).map(at -> at.elements(Limits.SORT_KEYS)).orElse(List.of())) {
       key.withKeys(List.of("by", "of", ORDER));

@@ -67,7 +67,8 @@ final class Markings {
     Trees.forEachWanted(
         sought,
         words -> {
-          if ((ofAnyField && field.spec().type() == FieldType.TEXT) || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
+          if ((ofAnyField && field.spec().type() == FieldType.TEXT)
+              || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
             words.getWantedList().forEach(clause -> addClause(clause, clauses));
           }
         },

@@ -47,7 +47,8 @@ public final class Earth {
       int lat = (int) (point >> Integer.SIZE);
       int lon = (int) point;
       // One comparison, which most points fail, so that the processor foresees it.
-return Integer.compareUnsigned(lat - south, north - south) <= 0 && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
+      return Integer.compareUnsigned(lat - south, north - south) <= 0
+          && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
           && (!area.hasCentre() || meters(area.getCentre(), point) <= area.getMeters());
     };
   }

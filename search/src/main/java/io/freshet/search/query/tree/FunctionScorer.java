@@ -1,7 +1,5 @@
 package io.freshet.search.query.tree;
 
-import java.util.Arrays;
-
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.IndexFields;
 import io.freshet.search.index.Numbers;
@@ -12,6 +10,7 @@ import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Rescored;
 import io.freshet.search.query.wire.ScoreFunction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Combines a query's score with functions of an item's values. */
@@ -62,11 +61,11 @@ public final class FunctionScorer implements Scorer {
   }
 
   @Override
-public void boundBlocks(int base, float[] bounds) {
-Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, Float.MAX_VALUE);
-}
+  public void boundBlocks(int base, float[] bounds) {
+    Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, Float.MAX_VALUE);
+  }
 
-private float withFunctions(double score, int doc) {
+  private float withFunctions(double score, int doc) {
     double factor = Math.min(settings.getMost(), factorOf(doc));
     double combined = combine(settings.getWithScore(), score, factor);
     return Scorers.finite(

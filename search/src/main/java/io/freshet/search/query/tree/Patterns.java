@@ -74,9 +74,9 @@ public final class Patterns {
 
   private static Automaton regex(String pattern) {
     if (pattern.replaceAll("\\\\.", "").contains("~")) {
-throw new InvalidInputException("a complement is not supported; for a tilde, write \\~");
-}
-RegExp parsed = new RegExp(pattern);
+      throw new InvalidInputException("a complement is not supported; for a tilde, write \\~");
+    }
+    RegExp parsed = new RegExp(pattern);
     if (sizeOf(parsed) > MOST_WORK) {
       throw new InvalidInputException("the pattern repeats its parts too often");
     }

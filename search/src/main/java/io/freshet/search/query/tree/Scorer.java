@@ -17,6 +17,6 @@ public interface Scorer {
    */
   void bound(int[] docs, int count, float[] bounds);
 
-/** The same for each 64 docs of a window together.  */
-void boundBlocks(int base, float[] bounds);
+  /** The same for each 64 docs of a window together. */
+  void boundBlocks(int base, float[] bounds);
 }

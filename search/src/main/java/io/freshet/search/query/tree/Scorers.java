@@ -1,7 +1,5 @@
 package io.freshet.search.query.tree;
 
-import java.util.function.BiConsumer;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocSet;
@@ -9,6 +7,7 @@ import io.freshet.search.index.docs.DocSets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.apache.lucene.util.ArrayUtil;
 
 /** Makes the inner nodes of a query tree from their branches. */
@@ -62,9 +61,9 @@ public final class Scorers {
     return (float) Math.min(score, Float.MAX_VALUE);
   }
 
-private static float finite(float score) {
-return Math.min(score, Float.MAX_VALUE);
-}
+  private static float finite(float score) {
+    return Math.min(score, Float.MAX_VALUE);
+  }
 
   /** Copies those of the docs that may be in a set, and says how many they are. */
   public static int candidates(DocSet set, int[] docs, int count, int[] into) {
@@ -86,10 +85,10 @@ return Math.min(score, Float.MAX_VALUE);
       }
     }
 
-@Override
-public void boundBlocks(int base, float[] bounds) {
-Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, value);
-}
+    @Override
+    public void boundBlocks(int base, float[] bounds) {
+      Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, value);
+    }
   }
 
   private record Weighted(Scorer inner, float weight) implements Scorer {
@@ -106,17 +105,17 @@ Arrays.fill(bounds, 0, DocSet.WINDOW_LONGS, value);
     @Override
     public void bound(int[] docs, int count, float[] bounds) {
       inner.bound(docs, count, bounds);
-weigh(bounds, count);
-}
+      weigh(bounds, count);
+    }
 
-@Override
-public void boundBlocks(int base, float[] bounds) {
-inner.boundBlocks(base, bounds);
-weigh(bounds, DocSet.WINDOW_LONGS);
-}
+    @Override
+    public void boundBlocks(int base, float[] bounds) {
+      inner.boundBlocks(base, bounds);
+      weigh(bounds, DocSet.WINDOW_LONGS);
+    }
 
-private void weigh(float[] bounds, int count) {
-for (int i = 0; i < count; i++) {
+    private void weigh(float[] bounds, int count) {
+      for (int i = 0; i < count; i++) {
         bounds[i] = finite(weight * bounds[i]);
       }
     }
@@ -162,16 +161,16 @@ for (int i = 0; i < count; i++) {
 
     @Override
     public void bound(int[] some, int count, float[] bounds) {
-combine(count, bounds, (branch, into) -> branch.bound(some, count, into));
-}
+      combine(count, bounds, (branch, into) -> branch.bound(some, count, into));
+    }
 
-@Override
-public void boundBlocks(int base, float[] bounds) {
-combine(DocSet.WINDOW_LONGS, bounds, (branch, into) -> branch.boundBlocks(base, into));
-}
+    @Override
+    public void boundBlocks(int base, float[] bounds) {
+      combine(DocSet.WINDOW_LONGS, bounds, (branch, into) -> branch.boundBlocks(base, into));
+    }
 
-private void combine(int count, float[] bounds, BiConsumer<Scorer, float[]> ask) {
-own = ArrayUtil.grow(own, count);
+    private void combine(int count, float[] bounds, BiConsumer<Scorer, float[]> ask) {
+      own = ArrayUtil.grow(own, count);
       sums = ArrayUtil.grow(sums, count);
       Arrays.fill(bounds, 0, count, 0);
       Arrays.fill(sums, 0, count, 0);

@@ -162,7 +162,7 @@ final class Exchange {
   }
 
   /** Counts more of the heap that the reply takes. */
-synchronized void hold(long bytes) {
+  synchronized void hold(long bytes) {
     heldBytes += bytes;
     if (heldBytes > MOST_BYTES) {
       throw new InvalidInputException(

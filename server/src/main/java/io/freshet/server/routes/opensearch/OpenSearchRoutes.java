@@ -185,7 +185,8 @@ public final class OpenSearchRoutes {
                   found.writeShards(
                       out.writeNumberProperty("took", took)
                           .writeBooleanProperty("timed_out", false));
-          return Iterables.concat(List.of(head), found.asked.answer(found.results, style, exchange::hold));
+          return Iterables.concat(
+              List.of(head), found.asked.answer(found.results, style, exchange::hold));
         });
   }
 

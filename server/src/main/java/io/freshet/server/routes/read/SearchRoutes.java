@@ -1,8 +1,5 @@
 package io.freshet.server.routes.read;
 
-import java.util.ArrayList;
-import io.freshet.search.query.aggregate.Summary;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Iterables;
@@ -11,6 +8,7 @@ import io.freshet.model.json.Json;
 import io.freshet.runtime.Futures;
 import io.freshet.search.query.Profile;
 import io.freshet.search.query.SearchResult;
+import io.freshet.search.query.aggregate.Summary;
 import io.freshet.search.query.request.SearchGroup;
 import io.freshet.search.query.request.Sight;
 import io.freshet.server.http.Call;
@@ -21,6 +19,7 @@ import io.freshet.server.routes.MapProof;
 import io.freshet.server.routes.Staleness;
 import io.freshet.server.security.CursorSeal;
 import io.freshet.server.security.Permission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -102,14 +101,16 @@ public final class SearchRoutes {
   }
 
   private static Found summarized(Found found, Call call) {
-List<SearchResult> results = new ArrayList<>();
-long bytes = 0;
-for (SearchResult result : found.results()) {
-results.add(result.summarized());
-bytes += result.profile().page().getSerializedSize() + Summary.bytesOf(results.getLast().tallies().getFirst());
-call.memory().holdForReply(bytes);
-}
-return new Found(results, found.staleness());
+    List<SearchResult> results = new ArrayList<>();
+    long bytes = 0;
+    for (SearchResult result : found.results()) {
+      results.add(result.summarized());
+      bytes +=
+          result.profile().page().getSerializedSize()
+              + Summary.bytesOf(results.getLast().tallies().getFirst());
+      call.memory().holdForReply(bytes);
+    }
+    return new Found(results, found.staleness());
   }
 
   private JsonNode openCursors(JsonNode query, Count count) {
