@@ -143,7 +143,7 @@ final class Browser implements AutoCloseable {
         });
   }
 
-  private void until(String what, BooleanSupplier condition) {
+  void until(String what, BooleanSupplier condition) {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline)
@@ -157,7 +157,7 @@ final class Browser implements AutoCloseable {
     return (String) driver.executeScript("return document.body.innerText");
   }
 
-  private static Optional<File> onPath(String program) {
+  static Optional<File> onPath(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .map(folder -> new File(folder, program))
         .filter(File::canExecute)

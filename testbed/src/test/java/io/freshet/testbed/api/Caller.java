@@ -224,6 +224,9 @@ final class Caller {
   }
 
   private static void check(String method, String path, Answer answer) {
+    if (path.startsWith("/es/")) {
+      return;
+    }
     JsonNode responses =
         OPEN_API
             .get("paths")

@@ -47,6 +47,7 @@ class StaleRepliesTest {
         assertThat(client.get("absent").staleSources()).containsExactly("quality");
         assertThat(search(node, "{'max_lag_ms':5000}").body()).contains("\"stale\"", "quality");
         assertThat(node.get("/v1/items/a?max_lag_ms=5000").status()).isEqualTo(503);
+        assertThat(node.get("/es/default/_search?max_lag_ms=5000").status()).isEqualTo(503);
         assertThat(search(node, "{'max_lag_ms':600000}").status()).isEqualTo(200);
         assertThat(node.get("/v1/status").json().at("/groups/quality/behind_ms").asLong())
             .isGreaterThan(5000);
@@ -345,10 +346,18 @@ class StaleRepliesTest {
       assertThat(answer.json().path("stale_sources").valueStream().map(JsonNode::asString))
           .containsExactly(sources);
     }
+    for (String path : List.of("/es/default/_search", "/es/_count", "/es/default/_doc/absent")) {
+      Caller.Answer answer = node.get(path);
+      assertThat(answer.json().at("/freshet/stale_sources").valueStream().map(JsonNode::asString))
+          .containsExactly(sources);
+      assertThat(answer.headers().firstValue("Warning").isPresent() || sources.length == 0)
+          .isTrue();
+    }
   }
 
   private static void assertClosed(Caller node) {
-    for (Caller.Answer answer : List.of(search(node, "{}"), node.get("/v1/items/a"))) {
+    for (Caller.Answer answer :
+        List.of(search(node, "{}"), node.get("/es/default/_search"), node.get("/v1/items/a"))) {
       assertThat(answer.status()).isEqualTo(503);
       assertThat(answer.body()).contains("freshet sources accept-gap moderation");
     }
