@@ -78,6 +78,9 @@ public final class Hub {
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private final Map<NodeId, String> zones = new HashMap<>();
 
+  /** Until all hubs can, those that have been upgraded would get the searches of the others. */
+  private boolean takeTurns;
+
   /**
    * @param hubsInUse is told of each change
    * @param timed wraps each call to a hub
@@ -191,8 +194,7 @@ public final class Hub {
               // help.
               .setPersist(!tried.isEmpty())
               .setMayMiss(
-                  open == 0
-                      && missed.size() < MOST_MISSES
+                  takeTurns && open == 0 && missed.size() < MOST_MISSES
                       && departures.areKnown(now)
                       && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
               .build();
@@ -241,7 +243,7 @@ public final class Hub {
       List<NodeId> fit = new ArrayList<>(up);
       fit.removeIf(hub ->
           link(hub).isAvoided() || missed.contains(hub) || doubtfulZones.contains(zones.get(hub)));
-      return fit.isEmpty() ? Iterables.getFirst(up, null) : soonest(fit);
+      return fit.isEmpty() ? Iterables.getFirst(up, null) : takeTurns ? soonest(fit) : fit.getFirst();
     }
   }
 
@@ -277,6 +279,7 @@ public final class Hub {
 
   public void follow(ClusterMap map) {
     if (order.follow(map)) {
+      takeTurns = map.isSince07();
       links.keySet().retainAll(order.hubs());
       zones.clear();
       order.hubs().forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
