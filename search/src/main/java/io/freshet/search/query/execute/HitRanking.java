@@ -190,13 +190,7 @@ final class HitRanking {
       top.noBetterThan(
           SortCollector.leastLeadOfKey(after, search.getSort(0)), /* isByScore= */ false);
     }
-    if (stage.getBar().isEmpty()) {
-      return top;
-    }
-    byte[] bar = stage.getBar().toByteArray();
-    return search.getSortCount() == 0
-        ? top.noWorseThan(Longs.fromByteArray(bar), /* isByScore= */ true)
-        : top.noWorseThan(SortCollector.leadOfKey(bar, search.getSort(0)), /* isByScore= */ false);
+    return top;
   }
 
   private MatchCollector collector(Segment segment, TopHits top) {

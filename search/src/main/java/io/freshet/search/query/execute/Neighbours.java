@@ -108,9 +108,7 @@ final class Neighbours {
         });
 
     scan.startFrom(top.worstScore());
-    if (near.hasBar()) {
-      scan.startFrom(near.getBar());
-    } else if (boosts == null && near.getShown() > 0 && filter.isListed(shards.segments())) {
+    if (boosts == null && near.getShown() > 0 && filter.isListed(shards.segments())) {
       double accepted = filter.estimate(shards.segments());
       scan.stayWithin(slots -> reach(accepted / slots));
     }

@@ -80,11 +80,10 @@ final class Shortcuts {
     }
     for (int rarity : RARITIES) {
       boolean fills = matches / rarity >= MARGIN * search.getDepth();
-      if (kind != SortKey.Kind.SCORE && (fills || !search.getBar().isEmpty())) {
+      if (kind != SortKey.Kind.SCORE && fills) {
         Leaders leaders = kind == null ? byBoost(rarity) : byNumber(search.getSort(0), rarity);
         Condition leading = passing(leaders.filter);
-        if ((fills || !rankings.get().admits(leaders.nextLead))
-            && shards.segments().stream().allMatch(segment -> leading.in(segment).isListed())) {
+        if (shards.segments().stream().allMatch(segment -> leading.in(segment).isListed())) {
           TopHits top = rankAmong(leading);
           if (!top.admits(leaders.nextLead)) {
             return top;

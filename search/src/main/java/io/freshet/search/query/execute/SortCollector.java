@@ -120,7 +120,7 @@ final class SortCollector implements MatchCollector {
   }
 
   /** The lead of a hit that has this key, or a worse one. */
-  static long leadOfKey(byte[] key, SortKey by) {
+  private static long leadOfKey(byte[] key, SortKey by) {
     return key[0] == ABSENT || by.getKind() == SortKey.Kind.KEYWORD
         ? LAST_LEAD
         : Longs.fromByteArray(Arrays.copyOfRange(key, 1, key.length));

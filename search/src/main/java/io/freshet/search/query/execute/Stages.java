@@ -27,17 +27,14 @@ final class Stages {
     }
     ByteString after = search.getAfter().getKey();
     int first = after.isEmpty() ? 0 : Byte.toUnsignedInt(after.byteAt(0));
-    ByteString bar = search.getBar();
-    int last = bar.isEmpty() ? stages.size() - 1 : Byte.toUnsignedInt(bar.byteAt(0));
     List<RankedItem> hits = new ArrayList<>();
-    for (int stage = first; stage <= last && hits.size() < search.getDepth(); stage++) {
+    for (int stage = first; stage < stages.size() && hits.size() < search.getDepth(); stage++) {
       Search.Builder part = search.toBuilder().setDepth(search.getDepth() - hits.size());
       if (stage == first && !after.isEmpty()) {
         part.getAfterBuilder().setKey(after.substring(1));
       } else {
         part.clearAfter();
       }
-      part.setBar(stage == last && !bar.isEmpty() ? bar.substring(1) : ByteString.EMPTY);
       ByteString number = ByteString.copyFrom(new byte[] {(byte) stage});
       for (RankedItem.Builder hit : stages.get(stage).apply(part.build())) {
         hits.add(hit.setKey(number.concat(hit.getKey())).build());

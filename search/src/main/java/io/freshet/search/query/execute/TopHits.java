@@ -178,15 +178,6 @@ final class TopHits {
     return this;
   }
 
-  /** From the start, it admits no worse lead. */
-  TopHits noWorseThan(long lead, boolean isByScore) {
-    worstLead = lead;
-    if (isByScore) {
-      worstScore = scoreOf(lead);
-    }
-    return this;
-  }
-
   /** Tells it the lead of its cursor, so that earlier hits lose before a key is made for them. */
   TopHits noBetterThan(long lead, boolean isByScore) {
     bestLead = lead;

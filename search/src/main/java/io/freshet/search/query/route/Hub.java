@@ -194,7 +194,9 @@ public final class Hub {
               // help.
               .setPersist(!tried.isEmpty())
               .setMayMiss(
-                  takeTurns && open == 0 && missed.size() < MOST_MISSES
+                  takeTurns
+                      && open == 0
+                      && missed.size() < MOST_MISSES
                       && departures.areKnown(now)
                       && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
               .build();
@@ -243,7 +245,9 @@ public final class Hub {
       List<NodeId> fit = new ArrayList<>(up);
       fit.removeIf(hub ->
           link(hub).isAvoided() || missed.contains(hub) || doubtfulZones.contains(zones.get(hub)));
-      return fit.isEmpty() ? Iterables.getFirst(up, null) : takeTurns ? soonest(fit) : fit.getFirst();
+      return fit.isEmpty()
+          ? Iterables.getFirst(up, null)
+          : takeTurns ? soonest(fit) : fit.getFirst();
     }
   }
 
