@@ -88,7 +88,8 @@ final class Inheritance {
     Cell quality = row.cell(Schema.QUALITY);
     long last =
         item.answers.stream()
-            .filter(answer -> answer.result().outcome() != Outcome.INVALID)
+            .filter(
+                answer -> answer.result().outcome() != Outcome.INVALID || wasHeardBefore(answer))
             .map(Answer::change)
             .filter(change -> change.group() == Schema.QUALITY && change instanceof Change.Valued)
             .mapToLong(change -> ((Change.Valued) change).version().part(0))
@@ -96,6 +97,13 @@ final class Inheritance {
             .orElse(0);
     return quality.version() != null
         || Objects.equals(Schema.expiry(last), Schema.expiryIn(bindingOf(quality)));
+  }
+
+  /** Whether it refuses the resend of a line whose first answer, {@code deleted}, was lost. */
+  private static boolean wasHeardBefore(Answer refusal) {
+    return refusal.change() instanceof Change.Valued value
+        && String.valueOf(refusal.result().reason())
+            .startsWith("version " + value.version() + " was answered \"deleted\"");
   }
 
   /** The copy is not served, but its version ends in the parent's. */
