@@ -32,4 +32,14 @@ class NewSettingsTest {
     assertThatThrownBy(() -> NewSettings.requireNoneIn(with(", " + setting)))
         .hasMessageContainingAll(setting.substring(0, setting.indexOf(':')), "upgrade finish");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"geo_point", "{type: geo_point, index: false}"})
+  void pointWaitsForTheFinish(String type) {
+    Configuration configuration =
+        Configuration.parse("{owner: catalog, groups: {catalog: {fields: {place: " + type + "}}}}");
+
+    assertThatThrownBy(() -> NewSettings.requireNoneIn(configuration))
+        .hasMessageContainingAll("geo_point", "upgrade finish");
+  }
 }

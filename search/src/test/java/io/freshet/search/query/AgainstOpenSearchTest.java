@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -178,7 +179,6 @@ class AgainstOpenSearchTest {
           """
           {'multi_match':{'query':'rye','fields':['catalog.title^50','catalog.body']}} | {'match':{'catalog.title':'rye'}}
           {'multi_match':{'query':'rye','fields':['catalog.title','catalog.body^50']}} | {'match':{'catalog.body':'rye'}}
-          {'bool':{'should':[{'match':{'catalog.body':'rye cake'}},{'match_phrase':{'catalog.body':{'query':'rye cake','slop':2,'boost':200}}}]}} | {'match_phrase':{'catalog.body':{'query':'rye cake','slop':2}}}
           {'function_score':{'query':{'match':{'catalog.body':'rye'}},'functions':[{'filter':{'term':{'counts.live':true}},'weight':50}]}} | {'bool':{'filter':[{'match':{'catalog.body':'rye'}},{'term':{'counts.live':true}}]}}
           """)
   void whatAWeightFavoursComesFirst(String query, String favoured) {
@@ -191,6 +191,21 @@ class AgainstOpenSearchTest {
         .isNotEmpty()
         .hasSizeLessThan(all.size())
         .containsExactlyInAnyOrderElementsOf(all.subList(0, first.size()));
+  }
+
+  @Test
+  void aBoostedPhraseComesBeforeItsScatteredWords() {
+    String body =
+        search(TestCluster.json("{'size':100}"), Sight.ALL).findValuesAsString("body").stream()
+            .filter(text -> Set.copyOf(List.of(text.split(" "))).size() > 3)
+            .findFirst()
+            .orElseThrow();
+    String words = String.join(" ", List.of(body.split(" ")).subList(0, 2));
+    String phrase = "{'match_phrase':{'catalog.body':{'query':'%s','boost':20}}}".formatted(words);
+
+    whatAWeightFavoursComesFirst(
+        "{'bool':{'should':[{'match':{'catalog.body':'%s'}},%s]}}".formatted(words, phrase),
+        phrase);
   }
 
   private static List<String> ids(JsonNode reply) {

@@ -49,6 +49,16 @@ class SpreadAggregationsTest {
                   "{'buckets':[{'key':'shared','count':%d}],'others':%d,'exact':true}"
                       .formatted(2 * nodes, 450 * nodes)));
       assertThat(reply.at("/aggregations/views/sum").asLong()).isEqualTo(sum);
+      for (TestCluster.Node gateway : cluster.nodes) {
+        JsonNode page =
+            cluster.search(
+                gateway,
+                TestCluster.json(
+                    "{'query':{'filter':{'tags.tags':{'prefix':'sh'}}},'sort':['counts.views'],'sort_values':true,'limit':1,'highlight':['tags.tags'],'aggregations':{'views':{'stats':'counts.views'}}}"));
+        assertThat(page.at("/hits/0/sort_values").toString()).isEqualTo("[0]");
+        assertThat(page.at("/hits/0/highlights/tags.tags/0/text").asString()).isEqualTo("shared");
+        assertThat(page.at("/aggregations/views/count").asInt()).isEqualTo(2 * nodes);
+      }
     }
   }
 
