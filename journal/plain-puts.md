@@ -130,3 +130,19 @@ One node with one copy takes 14.6 µs a change, of which about 9.5 are repeated 
 ## Removed
 
 `PlainPuts` was deleted for 0.6.0, and `9b907c4a` still has it. It listed what it must not handle, so it bypassed each new rule by default, and no run above shows a gain of its own. Its removal was not timed.
+
+## Back for 0.7.0
+
+`PlainPuts` now lists what it takes, and not what it must leave, so a new mark or edition goes through all the rules. It holds no rule itself, and calls `SourceRules.replace`.
+With assertions on, as in all tests and in `freshet simulate`, a shard decides each such put both ways and stops if they differ.
+
+These are shares of all CPU but the compiler's, from one profile before and one after, flat out with 200,000 items on four busy cores.
+
+| Step | By itself |
+|---|---|
+| Plain puts, and no look-up of bulk debts while there are none | Applying fell from about 11% to 9% |
+| A row is walked once to learn that it has no owed, withdrawn or inherited cell | Building a record made eight such walks, which were 1.7% of a bulk load. The gain was not timed apart |
+| The logs of records are not cleaned at the steady pace while over 6,000 records a second change | The writer's upkeep fell from 5.2% to 3.1% |
+| Five more segments may stay in a flood of edits | Merges left the profile on four cores. But on three nodes of two cores it gave 77,400 changes a second against 78,100 without, in a run that the disk bounded. It was taken back |
+
+Small cells are still not overwritten in place. By the profile, copying the row out and back is under 1% of a change.

@@ -1,0 +1,34 @@
+# Several nodes on a machine
+
+## The problem
+
+Machines of eight cores took 1.2 times the changes of machines of two. A node has one loop for consensus, staging and assembly, and one writer for each shard's index. Three nodes get three shards, whatever their cores.
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| A loop for each shard | About 2,500 lines through the log, Raft and the simulator, with a risk of lost writes. Not built |
+| Tell operators to start several nodes | Each would size itself for the whole machine, and with too few zones two copies could share a machine |
+| Several nodes in one JVM | They would share the compiler's work. But a node reads its heap from the JVM, and one node's failure ends the process. Not built |
+| **One command that supervises child processes** | Chosen. A node stays exactly what it was, and a crash stops one node only |
+
+## Choices
+
+- **Node 0 keeps the folder and the ports.** So a running cluster can gain nodes, and the seeds still name one node on each machine. The others live in `processes/N` below it, since a service or a container may write only there.
+- **The supervisor divides its own largest heap.** So `-Xmx` and `MaxRAMPercentage` both mean the whole machine. `MachineShare` divides the memory and the free disk, and `ActiveProcessorCount` the cores. Nothing is pinned.
+- **A node ends when its standard input does.** That is how a killed supervisor leaves no orphans. `Process.destroy` closes that pipe, so a polite stop must use the handle.
+- **A machine is the host of an address.** It needs no new field, and clusters that already ran several nodes on a host gain too. A shared host counts before a shared zone.
+- **The first leaders are spread over machines.** Without that, all four leaders of three machines of four nodes were on one machine in `SharedMachinesTest`.
+- **Each node has its own HTTP port.** A shared port would have made `/metrics` and `/health` answer for a random node.
+
+## Measured
+
+These are single runs of `bench --rate max --cores 8 --processes 4 --connections 48`, for 20 s after 90 s, on one host of 32 cores whose disk all twelve nodes shared.
+
+| Shards | Changes a second | Cores busy, of 24 | First load, items a second | Search median |
+|---|---|---|---|---|
+| 4, the default | 349,000 | 16.6 | 30,900 | 35 ms |
+| 12 | 367,000 | 21.6 | 26,500 | 78 ms |
+
+Twelve shards make every node alike, but gain 5% for 30% more CPU, so the default stays. With four, a commit took 61 ms on average, which suggests that the disk set the rate.
