@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import io.freshet.model.config.Restoring;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -50,6 +51,7 @@ final class IndexLinks {
   private final int shard;
   private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
   private List<String> misfits = List.of();
+  private final BuilderChoice builders = new BuilderChoice();
   private @Nullable SharedScan shared;
 
   IndexLinks(Environment env, ClusterView cluster, GenerationSource source, int shard, long index) {
@@ -115,17 +117,32 @@ final class IndexLinks {
    * @param cutWaitedNanos how long the cut has stood still with changes waiting
    * @param loads whether the shard takes a load and nothing else
    */
-  void judge(long front, long cutWaitedNanos, boolean loads) {
+  void judge(long front, long cutWaitedNanos, boolean loads, NodeId leader) {
     ClusterMap map = requireNonNull(cluster.map());
+    if (serves() && configuration().restoring().buildsOnce() && links.size() > 1) {
+      builders.choose(map, shard, leader, links);
+    } else {
+      builders.end();
+    }
+    NodeId builder = builders.builder();
     for (ReplicaLink link : links.values()) {
-      boolean isSpare =
-          loads
-              && serves()
-              && othersThan(link).filter(other -> other.carriesALoad(map)).count()
-                  >= COPIES_BEFORE_RELEASE;
-      link.judge(map, front, cutWaitedNanos, isSpare);
+      if (builder != null) {
+        link.restUnlessItIs(builder);
+      } else {
+        link.judgeRest(
+            loads
+                && serves()
+                && othersThan(link).filter(other -> other.carriesALoad(map)).count()
+                    >= COPIES_BEFORE_RELEASE);
+      }
+      link.judge(map, front, cutWaitedNanos);
     }
     stepSharedScan();
+  }
+
+  /** The replica that builds this index alone; null unless the shard takes a closed load. */
+  @Nullable NodeId builder() {
+    return builders.builder();
   }
 
   /** The page is null if the index cannot take it. */
@@ -244,6 +261,8 @@ final class IndexLinks {
             .values().stream().mapToDouble(link -> share(map, link, front, cut)).min().orElse(0);
     return BuildStanding.newBuilder()
         .setShare(share)
+        .setHasTwoCopies(
+ live.values().stream().filter(link -> share(map, link, front, cut) == 1).count() >= Math.clamp(links.size(), 1, COPIES_BEFORE_RELEASE))
         .setReady(share == 1)
         .addAllMisfits(misfits)
         .addAllOutOfHeap(

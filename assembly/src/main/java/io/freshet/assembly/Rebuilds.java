@@ -1,5 +1,6 @@
 package io.freshet.assembly;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -171,6 +172,18 @@ public final class Rebuilds {
   /** Why a build was given up, without the ids and values that may follow the reason. */
   public static String withoutExamples(String why) {
     return why.split(": ", 2)[0];
+  }
+
+  /** The shards whose cut is not known to be held by a second search replica. */
+  public CompletableFuture<List<Integer>> shardsOnOneCopy() {
+    ClusterMap map = requireNonNull(cluster.map());
+    long index = requireNonNull(map.configuration()).index();
+    return Futures.all(map.shards().stream().map(shard -> ask(shard, index)).toList())
+        .thenApply(standings ->
+            IntStream.range(0, standings.size())
+                .filter(place -> !standings.get(place).getHasTwoCopies())
+                .mapToObj(place -> map.shards().get(place).shard())
+                .toList());
   }
 
   private CompletableFuture<BuildStanding> ask(Placement placement, long index) {

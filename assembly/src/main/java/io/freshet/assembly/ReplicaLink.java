@@ -1,5 +1,7 @@
 package io.freshet.assembly;
 
+import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -56,6 +58,9 @@ final class ReplicaLink {
 
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
+  /** Another would have to begin again, so a builder may take as long as a restart. */
+  private static final Duration LONGEST_SILENCE_OF_A_BUILDER = Duration.ofSeconds(20);
+
   private static final int MAX_IN_FLIGHT = 32;
   private static final long MAX_BYTES_IN_FLIGHT = 16 << 20;
   private static final long OUT_OF_STEP = -1;
@@ -98,10 +103,12 @@ final class ReplicaLink {
   private long sentCount;
   private long answeredNumber;
   private long lastSentNanos;
+  private long heardAtNanos;
   private long changedAtNanos;
   private long pausedUntilNanos;
   private boolean fetching;
   private boolean hasAnswered;
+  private boolean hasRested;
 
   /** Whether its last call failed before the timeout, so that it is not merely slow. */
   private boolean hasFailed;
@@ -131,6 +138,7 @@ final class ReplicaLink {
     this.straggling = new Straggling(env.loop().nanoTime());
     this.rest = new Rest(env.loop().nanoTime());
     this.pausedUntilNanos = env.loop().nanoTime();
+    this.heardAtNanos = pausedUntilNanos;
   }
 
   long promised() {
@@ -170,21 +178,48 @@ final class ReplicaLink {
   }
 
   /**
-   * Brings its {@link #straggling} up to date.
+   * Decides whether it rests in a load that is open.
    *
    * @param isSpare whether the shard takes a load, which two other replicas carry
    */
-  void judge(ClusterMap map, long front, long cutWaitedNanos, boolean isSpare) {
-    long now = env.loop().nanoTime();
+  void judgeRest(boolean isSpare) {
     boolean rested = rest.isOn();
     boolean holdsAlone =
         isSpare
             && straggling.holdsBulkRows()
             && index.othersThan(this).noneMatch(other -> other.straggling.holdsBulkRows());
-    rest.judge(isSpare, holdsAlone, now);
+    rest.judge(isSpare, holdsAlone, env.loop().nanoTime());
     if (!rested && rest.isOn()) {
       LOG.info("A load goes on without the search replica on {}, which has held it up", node);
     }
+  }
+
+  void restUnlessItIs(NodeId builder) {
+    rest.order(!node.equals(builder), env.loop().nanoTime());
+  }
+
+  /** Whether it has answered of late. */
+  boolean mayBuild() {
+    return env.loop().nanoTime() - heardAtNanos < LONGEST_SILENCE_OF_A_BUILDER.toNanos();
+  }
+
+  /** Whether its first answer may yet come. */
+  boolean isUnheard() {
+    return !hasAnswered && answeredNumber == 0;
+  }
+
+  boolean hasAnswered() {
+    return hasAnswered;
+  }
+
+  /** Whether it rested when it last answered. */
+  boolean hasRested() {
+    return hasRested;
+  }
+
+  /** Brings its {@link #straggling} up to date. */
+  void judge(ClusterMap map, long front, long cutWaitedNanos) {
+    long now = env.loop().nanoTime();
     if (isPrompt(front)) {
       straggling.keptUp(now);
     } else if (isAtWork(map) && (hasAnswered || answersWithin(OVERDUE))) {
@@ -269,13 +304,14 @@ final class ReplicaLink {
     Publication.Builder probe = publications.get();
     if (rest.isOn()) {
       probe.setRestsForBytes(
-          index.othersThan(this).mapToLong(ReplicaLink::heldBytes).max().orElse(0));
+          mostOfOthers(ReplicaState::getHeldMebibytes));
+      probe.setRestsForDiskBytes(mostOfOthers(ReplicaState::getDiskMebibytes));
     }
     return probe.build();
   }
 
-  private long heldBytes() {
-    return state == null ? 0 : state.getHeldMebibytes() << 20;
+  private long mostOfOthers(ToLongFunction<ReplicaState> mebibytes) {
+    return index.othersThan(this).flatMap(other -> Stream.ofNullable(other.state)).mapToLong(mebibytes).max().orElse(0) << 20;
   }
 
   private long probePeriodNanos(long now) {
@@ -423,6 +459,8 @@ final class ReplicaLink {
                     rest.takeOver(answeredAtNanos);
                   }
                   hasAnswered = true;
+                  hasRested = reply.getRested();
+                  heardAtNanos = answeredAtNanos;
                   straggling.reached(reply.getOldest(), answeredAtNanos);
                 }
               }

@@ -52,6 +52,15 @@ final class Rest {
     lastsUntilNanos = nowNanos + GRACE_NANOS;
   }
 
+  /** In place of {@link #judge}, while one replica builds alone. Its end has no grace. */
+  void order(boolean rests, long nowNanos) {
+    isOn = rests;
+    isSpare = false;
+    excessNanos = 0;
+    judgedAtNanos = nowNanos;
+    lastsUntilNanos = nowNanos;
+  }
+
   /** Says whether the replica may rest, which it then does. */
   boolean beginInPlaceOfAScan() {
     isOn = isSpare;

@@ -258,7 +258,7 @@ final class ShardAssembler {
 
   private void watchForStragglers() {
     boolean had = hasStraggler;
-    indexes.forEach(index -> index.judge(front, cutWaitedNanos(), loads));
+    indexes.forEach(index -> index.judge(front, cutWaitedNanos(), loads, leader));
     hasStraggler = indexes.stream().anyMatch(IndexLinks::hasStraggler);
     if (had != hasStraggler) {
       tellLeader();
@@ -420,6 +420,9 @@ final class ShardAssembler {
         .flatMapToLong(index -> index.secondCopies(front, cut, toldAtNanos))
         .max()
         .ifPresent(report::setSecondCopy);
+    indexes.stream()
+        .flatMap(index -> Stream.ofNullable(index.builder()))
+        .forEach(builder -> report.setBuilder(builder.address()));
     env.rpc().send(leader, StagingMethods.RELEASED, report.build());
   }
 }

@@ -36,6 +36,7 @@ final class CopyTarget {
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
   private static final long BYTES_PER_SECOND = 48 << 20;
+  private static final long BYTES_PER_SECOND_WHEN_ONLY_BEHIND = 96 << 20;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
 
   /** A source forgets a copy after 30 s without a request. */
@@ -54,6 +55,7 @@ final class CopyTarget {
   private final Counter copies;
   private final long tableBytes;
   private @Nullable String copying;
+  private long bytesPerSecond;
 
   CopyTarget(Environment env, Stores stores, Limits limits) {
     this.tableBytes = SEGMENTS_A_TABLE * limits.segmentBytes();
@@ -73,16 +75,19 @@ final class CopyTarget {
   /**
    * Starts a copy, which hands over its result or, on any failure, leaves nothing behind.
    *
+   * @param isOnlyBehind whether the replica has all else, and so its disk takes no index meanwhile
    * @param wanted asked before each page, and before the handover
    * @param arrived sees each page before it is written
    */
   void start(
       NodeId source,
       PageRequest request,
+      boolean isOnlyBehind,
       BooleanSupplier wanted,
       Consumer<Page> arrived,
       Consumer<Copy> receiver) {
     copying = request.getGroup();
+    bytesPerSecond = isOnlyBehind ? BYTES_PER_SECOND_WHEN_ONLY_BEHIND : BYTES_PER_SECOND;
     Outcomes.handle(
         env.loop(),
         stores.open(request.getGroup(), request.getCopy(), 0),
@@ -217,7 +222,7 @@ final class CopyTarget {
         return;
       }
       PageRequest next = after(pairs.getKeysList().getLast(), request);
-      long due = began + page.getPairs().size() * 1_000_000_000L / BYTES_PER_SECOND;
+      long due = began + page.getPairs().size() * 1_000_000_000L / bytesPerSecond;
       Duration rest = Duration.ofNanos(Math.max(0, due - env.loop().nanoTime()));
       env.loop().schedule(rest, () -> fetch(next, 1));
     }

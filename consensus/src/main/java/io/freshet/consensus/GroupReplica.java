@@ -99,6 +99,13 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   @Override
+  public void leaveOut(@Nullable NodeId voter) {
+    if (running != null) {
+      running.raft().leaveOut(voter);
+    }
+  }
+
+  @Override
   public @Nullable NodeId leader() {
     Member leader = running == null ? null : running.raft().leader();
     return leader == null ? null : leader.node();
@@ -443,6 +450,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
         .start(
             source,
             request,
+            stored.hasJoined() && !repairs,
             wanted,
             page -> {
               if (services.log().isShortOfRoom() && wanted.getAsBoolean()) {

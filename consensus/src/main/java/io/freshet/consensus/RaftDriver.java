@@ -330,6 +330,10 @@ final class RaftDriver {
     return transport.reportsBacklog(member);
   }
 
+  void leaveOut(@Nullable NodeId voter) {
+    transport.leftOut.wish(voter);
+  }
+
   long matchIndex(Member member) {
     return transport.matchIndex(member);
   }

@@ -67,6 +67,8 @@ final class RaftTransport implements Transport {
   /** On a leader: the followers whose last acceptance told of a backlog. */
   private final Set<RaftEndpoint> withBacklog = new HashSet<>();
 
+  final LeftOutVoter leftOut = new LeftOutVoter();
+
   private boolean beating;
   private int termOfStart;
   private long termStart;
@@ -141,6 +143,10 @@ final class RaftTransport implements Transport {
       case APPEND -> {
         Append.Builder append =
             out.getAppendBuilder().setEveryoneHas(everyoneHas()).setTermStart(termStart());
+        if (isLeftOut((Member) target)) {
+          // The library now waits for its answer, so it gets a ping in each tick.
+          return;
+        }
         long last = lastEntryFor(target);
         while (append.getEntriesCount() > 0
             && append.getEntries(append.getEntriesCount() - 1).getIndex() > last) {
@@ -179,6 +185,22 @@ final class RaftTransport implements Transport {
     if (!isBarredCandidacy(built)) {
       sendAfter(batch, target, built);
     }
+  }
+
+  /** Only while a majority of others has all that is committed, and it knows who those are. */
+  private boolean isLeftOut(Member member) {
+    RaftState state = node.get().state();
+    return leftOut.is(member.node())
+        && state.isVotingMember(member)
+        && knowsTheMembers(member, state.effectiveGroupMembers().getLogIndex())
+        && state.remoteVotingMembers().stream()
+                .filter(other -> !other.equals(member) && matchIndex((Member) other) >= state.commitIndex())
+                .count()
+            >= state.votingMemberCount() / 2;
+  }
+
+  private boolean knowsTheMembers(Member member, long changedAt) {
+    return changedAt == 0 || matchIndex(member) > changedAt;
   }
 
   /** On a leader: where its own term's entries begin. They are few when this is first asked. */
@@ -433,6 +455,8 @@ final class RaftTransport implements Transport {
     acceptedThisTick = -1;
     silentTicks++;
     RaftNodeImpl raft = node.get();
+    long commit = raft.state().commitIndex();
+    leftOut.tick(commit, raft.state().log().lastLogOrSnapshotIndex() > commit);
     awaited.keySet().retainAll(raft.state().remoteMembers());
     withBacklog.retainAll(raft.state().remoteMembers());
     lastAppends.keySet().retainAll(raft.state().remoteMembers());

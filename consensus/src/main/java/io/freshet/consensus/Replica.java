@@ -58,6 +58,12 @@ public interface Replica<M extends StateMachine<R>, R> {
   boolean hasLogToSpare();
 
   /**
+   * On a leader: sends a voter no entries for the next ten seconds, as long as the others are a
+   * majority that commits them. It will need a copy of the store afterwards. Null ends that.
+   */
+  void leaveOut(@Nullable NodeId voter);
+
+  /**
    * Sets the nodes that should be the voters. While this replica leads, it works towards them one
    * safe step at a time: it adds a node that has opened the group as a learner, promotes it once it
    * has caught up, and only then removes another, handing leadership over before it is removed

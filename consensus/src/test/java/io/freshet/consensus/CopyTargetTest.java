@@ -59,7 +59,7 @@ class CopyTargetTest {
                           .build());
             });
     PageRequest request = PageRequest.newBuilder().setGroup("g").setCopy(1).build();
-    target.start(source.self(), request, () -> true, _ -> {}, copies::add);
+    target.start(source.self(), request, false, () -> true, _ -> {}, copies::add);
     world.runUntil(() -> !target.isBusy());
   }
 

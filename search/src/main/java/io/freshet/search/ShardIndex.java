@@ -129,8 +129,13 @@ public interface ShardIndex extends AutoCloseable {
     return false;
   }
 
-  /** Has {@link Factory#heldBytes} count at least so much for it, until the next call. */
-  default void reserve(long bytes) {}
+  /** Has its node count at least so much memory and disk for it, until the next call. */
+  default void reserve(long bytes, long diskBytes) {}
+
+  /** What its files took a few seconds ago. */
+  default long diskBytes() {
+    return 0;
+  }
 
   /** Its share of {@link Factory#heldBytes}. */
   default long heldBytes() {

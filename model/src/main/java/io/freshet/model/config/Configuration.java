@@ -430,7 +430,7 @@ public record Configuration(
    * @param readersVersion that of the reader's configuration; 0 if it serves no client
    */
   public boolean isClosedUnknownTo(long readersVersion) {
-    return restoring != Restoring.NO && readersVersion != 0 && readersVersion < version;
+    return restoring.isRestore() && readersVersion != 0 && readersVersion < version;
   }
 
   /**

@@ -24,7 +24,7 @@ public final class ZonedBounds {
   public static Configuration notedIn(Configuration next, @Nullable Configuration present) {
     Set<FieldRef> noted = new HashSet<>(present == null ? Set.of() : present.schedule().zoned());
     // A backup does not say which release its bounds are from.
-    if (next.restoring() == Restoring.NO) {
+    if (!next.restoring().isRestore()) {
       next.indexes().stream()
           .flatMap(index -> index.schedule().bounds().stream())
           .filter(bound -> present == null || !isBoundIn(present, bound))

@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -77,6 +79,7 @@ final class ColumnarIndex implements ShardIndex {
 
   private final NodeResources node;
   private final Path folder;
+  private final Supplier<Long> bytesOfFiles;
   private final Columns columns = new Columns();
   private final ColumnFiles columnFiles;
   private final Retired retired;
@@ -110,6 +113,7 @@ final class ColumnarIndex implements ShardIndex {
   private long undoBytesAtCheckpoint;
   private long accountedBytes;
   private long reservedBytes;
+  private long reservedDiskBytes;
 
   /** What its items took of the heap at the last upkeep. */
   private long heapBytes;
@@ -124,6 +128,7 @@ final class ColumnarIndex implements ShardIndex {
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
     this.folder = folder;
+    bytesOfFiles = Suppliers.memoizeWithExpiration(() -> ShardIndexes.bytesIn(folder), BETWEEN_MEASURES);
     CheckpointFile.Content saved = CheckpointFile.read(folder);
     ByteReader description = saved == null ? null : new ByteReader(saved.description());
     if (description == null) {
@@ -339,8 +344,16 @@ final class ColumnarIndex implements ShardIndex {
   }
 
   @Override
-  public void reserve(long bytes) {
+  public void reserve(long bytes, long diskBytes) {
     account(accountedBytes, bytes);
+    long lacking = diskBytes == 0 ? 0 : Math.max(0, diskBytes - diskBytes());
+    node.reservedDiskBytes.addAndGet(lacking - reservedDiskBytes);
+    reservedDiskBytes = lacking;
+  }
+
+  @Override
+  public long diskBytes() {
+    return bytesOfFiles.get();
   }
 
   private boolean isCheckpointDue() {
@@ -502,7 +515,8 @@ final class ColumnarIndex implements ShardIndex {
 
   private void closeParts() throws IOException {
     node.openIndexes.decrementAndGet();
-    account(0, 0);
+    reserve(0, 0);
+    account(0);
     node.bytesByField.remove(folder);
     node.keeper.keep(folder, List.of());
     IOUtils.close(fields, records, retired, vectors, columns::close);

@@ -47,6 +47,9 @@ final class NodeResources {
   /** What the indexes hold for their items, and cannot write to the disk instead. */
   final AtomicLong heldBytes = new AtomicLong();
 
+  /** See {@link ShardIndexes#reservedDiskBytes}. */
+  final AtomicLong reservedDiskBytes = new AtomicLong();
+
   /** By an open index's folder, what it last said of its fields' sizes. */
   final Map<Path, Map<FieldRef, Long>> bytesByField = new ConcurrentHashMap<>();
 

@@ -174,7 +174,7 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
         >= bytes + FREE_BYTES_BESIDE_A_COPY;
   }
 
-  private static long bytesIn(Path folder) {
+  static long bytesIn(Path folder) {
     return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
         .mapToLong(File::length)
         .sum();
@@ -220,6 +220,11 @@ public final class ShardIndexes implements ShardIndex.Factory, AutoCloseable {
       }
     }
     return stored;
+  }
+
+  /** The disk that resting indexes will need beyond their files. Any thread may call. */
+  public long reservedDiskBytes() {
+    return resources.reservedDiskBytes.get();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.freshet.search.replica;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -33,10 +34,15 @@ final class FileSender {
   private final Loop loop;
   private final Workers workers;
   private final Executor reader;
+  private final BooleanSupplier isUnserved;
   private final Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers;
   private final Map<Long, Transfer> transfers = new HashMap<>();
 
-  FileSender(Environment env, Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers) {
+  /**
+   * @param isUnserved whether the cluster waits for these files, and serves nobody meanwhile
+   */
+  FileSender(Environment env, Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers, BooleanSupplier isUnserved) {
+    this.isUnserved = isUnserved;
     this.loop = env.loop();
     this.workers = env.workers();
     this.reader = env.workers().serial("index-sender");
@@ -45,7 +51,8 @@ final class FileSender {
 
   CompletableFuture<FilePiece> answer(FilesRequest request) {
     if (request.getPiece() == 0 && !transfers.containsKey(request.getCopy())) {
-      if (!transfers.isEmpty()) {
+      // Two that read the same files at once share the disk's work.
+      if (transfers.size() >= (isUnserved.getAsBoolean() ? 2 : 1)) {
         return completedFuture(FilePiece.newBuilder().setBusy(true).build());
       }
       transfers.put(request.getCopy(), new Transfer(request));
@@ -103,7 +110,7 @@ final class FileSender {
         : FilePiece.newBuilder()
             .setPath(piece.path())
             .setOffset(piece.offset())
-            .setHasTime(workers.busyShare() <= MOST_BUSY_WITH_TIME)
+            .setHasTime(isUnserved.getAsBoolean() || workers.busyShare() <= MOST_BUSY_WITH_TIME)
             .setContent(UnsafeByteOperations.unsafeWrap(piece.bytes()))
             .build();
   }

@@ -78,9 +78,14 @@ final class HeadStart {
 
   /** Whether a replica that is being given a scan would be whole sooner if it started over. */
   boolean wouldBeatAScan(ReplicaState state, long cut) {
-    return state.getOldest() > Math.max(0, triedAt)
+    return state.getOldest() > triedAt
         && cut - state.getOldest()
             >= Math.clamp(cut / PART_WORTH_A_COPY, LEAST_LAG_WORTH_A_COPY, LAG_ALWAYS_WORTH_A_COPY);
+  }
+
+  /** The replica rests, and so falls behind whatever was tried before. */
+  void allowAgain() {
+    triedAt = triedAt == Long.MAX_VALUE ? triedAt : -1;
   }
 
   /** Staging fills the replica, unless it is later left far behind. */
@@ -112,7 +117,7 @@ final class HeadStart {
     peers.forEach(peer -> origins.add(target -> fetch(peer, target, wanted)));
     // A full machine has no room for its old files beside the new ones.
     CompletableFuture<Boolean> copied =
-        triedAt == 0
+        state.getNewest() == 0
             ? completedFuture(false)
             : replica.rebuild(/* keepFiles= */ false).thenApply(_ -> false);
     for (Origin origin : origins) {

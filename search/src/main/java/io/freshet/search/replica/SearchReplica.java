@@ -351,7 +351,7 @@ final class SearchReplica {
       ShardIndex open = index != null ? index : openIndex(configuration);
       if (publication.hasRestsForBytes() || publication.hasGeneration()) {
         rests = publication.hasRestsForBytes();
-        open.reserve(publication.getRestsForBytes());
+        open.reserve(publication.getRestsForBytes(), publication.getRestsForDiskBytes());
       }
       boolean accepted =
           publication.hasGeneration() && apply(open, publication.getGeneration(), configuration);
@@ -381,6 +381,7 @@ final class SearchReplica {
           .addAllViews(views.current())
           .setIncarnation(incarnation)
           .setRested(rests)
+          .setDiskMebibytes(configuration.restoring().isClosedLoad() ? open.diskBytes() >> 20 : 0)
           .setHeldMebibytes(open.heldBytes() >> 20)
           .build();
     } catch (RuntimeException | InternalError e) {

@@ -97,7 +97,7 @@ public final class SearchReplicas implements Views {
     this.readiness = readiness;
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
-    FileSender sender = new FileSender(env, this::offerFiles);
+    FileSender sender = new FileSender(env, this::offerFiles, this::isInAClosedLoad);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
     env.loop().repeat(TRAILING_CHECK, this::findTrailing);
@@ -132,6 +132,12 @@ public final class SearchReplicas implements Views {
     ClusterMap map = cluster.map();
     Configuration present = map == null ? null : map.configuration();
     return present != null && (index < present.index() || present.mayRankOtherThan(configuration));
+  }
+
+  private boolean isInAClosedLoad() {
+    ClusterMap map = cluster.map();
+    Configuration present = map == null ? null : map.configuration();
+    return present != null && present.restoring().isClosedLoad();
   }
 
   @Override
@@ -314,6 +320,7 @@ public final class SearchReplicas implements Views {
         loading = loading.withBehind(shard, false);
         report(shard, !lag.isFarBehind());
       } else if (publication.hasRestsForBytes()) {
+        headStart.allowAgain();
         report(shard, false);
       } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
           || (aPeerIsCurrent

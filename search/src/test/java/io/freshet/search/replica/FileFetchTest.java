@@ -47,7 +47,7 @@ class FileFetchTest {
     World world = new World(1);
     Environment peer = world.node("peer").environment();
     Environment env = world.node("new").environment();
-    FileSender sender = new FileSender(peer, _ -> completedFuture(new Pieces()));
+    FileSender sender = new FileSender(peer, _ -> completedFuture(new Pieces()), () -> false);
     peer.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
 
     List<CompletableFuture<Long>> copies =

@@ -100,6 +100,7 @@ public final class ResourceWatch implements AutoCloseable {
   private final Path data;
   private final Supplier<List<CollectionServices>> collections;
   private final LongSupplier indexedBytes;
+  private final LongSupplier reservedDiskBytes;
 
   private final LiveHeap liveHeap = new LiveHeap();
   private final Thread thread;
@@ -111,12 +112,15 @@ public final class ResourceWatch implements AutoCloseable {
    * Starts watching.
    *
    * @param indexedBytes the heap that the search replicas hold for their items
+   * @param reservedDiskBytes the files that they will be sent once a load is over
    */
   public ResourceWatch(
       Environment environment,
       Path data,
       Supplier<List<CollectionServices>> collections,
-      LongSupplier indexedBytes) {
+      LongSupplier indexedBytes,
+      LongSupplier reservedDiskBytes) {
+    this.reservedDiskBytes = reservedDiskBytes;
     this.indexedBytes = indexedBytes;
 
     this.environment = environment;
@@ -158,13 +162,14 @@ public final class ResourceWatch implements AutoCloseable {
                 memory,
                 memory.next(Level.ofItems(now.share()), Level.ofItems(now.share() * MARGIN)));
         long free = environment.disk().freeBytes();
+        long reserved = reservedDiskBytes.getAsLong();
         disk =
             logged(
                 "disk",
                 disk,
                 disk.next(
-                    Level.ofDisk(free, dataBytes),
-                    Level.ofDisk((long) (free / MARGIN), dataBytes)));
+                    Level.ofDisk(free - reserved, dataBytes + reserved),
+                    Level.ofDisk((long) ((free - reserved) / MARGIN), dataBytes + reserved)));
         // A leader of 0.5.0 would stop its shard's edits for this one disk.
         diskRefuses =
             environment.level().isSince06() && stopsEdits(free, diskRefuses)

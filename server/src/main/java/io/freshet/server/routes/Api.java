@@ -1,5 +1,6 @@
 package io.freshet.server.routes;
 
+import io.freshet.server.routes.admin.LoadRoutes;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.recovery.RecoveryRoutes;
@@ -99,6 +100,7 @@ public final class Api {
     routes.addAll(new ErasureRoutes(backend).routes());
     routes.addAll(new ReleaseRoutes(backend).routes());
     routes.addAll(new ReloadRoutes(backend).routes());
+    routes.addAll(new LoadRoutes(backend).routes());
     routes.add(new ClusterRoutes(backend.admin()).splits());
     routes.addAll(new SourceRoutes(backend).routes());
     routes.addAll(new BackupRoutes(backend).routes());

@@ -61,6 +61,9 @@ public record Backend(
   public static final String CLOSED =
       "the cluster is closed for a restore, and answers no query until `freshet restore` has ended";
 
+  public static final String CLOSED_FOR_A_LOAD =
+      "the cluster is closed for a load, and serves no viewer until `freshet load finish` has ended";
+
   public static final String CLOSED_BY_GAP = "searches and gets are closed";
 
   public boolean isReachedBy(Grant grant) {
@@ -104,7 +107,13 @@ public record Backend(
   public boolean isClosed() {
     ClusterMap map = view.map();
     Configuration configuration = map == null ? null : map.configuration();
-    return configuration != null && configuration.restoring() != Restoring.NO;
+    return configuration != null && configuration.restoring().isRestore();
+  }
+
+  public boolean isInAClosedLoad() {
+    ClusterMap map = view.map();
+    Configuration configuration = map == null ? null : map.configuration();
+    return configuration != null && configuration.restoring().isClosedLoad();
   }
 
   /** A cluster that is being restored may hold an item without its takedown. */
@@ -126,6 +135,9 @@ public record Backend(
   /** Refuses a viewer while a takedown or a delete may be missing: in a restore, or for a gap. */
   public void requireOpenToViewers() {
     requireOpen();
+    if (isInAClosedLoad()) {
+      throw new UnavailableException(CLOSED_FOR_A_LOAD);
+    }
     ClusterMap map = view.map();
     Gap gap = map == null ? null : map.closingGap();
     if (gap != null && !gap.kind().isFirstRead()) {

@@ -22,6 +22,8 @@ enum LateCopies {
           entry("POST /v1/searches", ARE_HARMLESS),
           entry("POST /v1/collections/{collection}/searches", ARE_HARMLESS),
           entry("POST /v1/reloads", ARE_HARMLESS),
+          entry("POST /v1/load/begin", ARE_DROPPED_AFTER_A_PAUSE),
+          entry("POST /v1/load/finish", ARE_DROPPED_AFTER_A_PAUSE),
           entry("POST /v1/sweep", ARE_DROPPED_AFTER_A_PAUSE),
           entry("POST /v1/audit", ARE_HARMLESS),
           entry("POST /v1/audit/sources", ARE_HARMLESS),

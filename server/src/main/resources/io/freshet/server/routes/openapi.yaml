@@ -225,6 +225,24 @@ paths:
                   token: {type: string, description: "For `wait_for`. It covers the same writes, with their fan-outs to linked items."}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/load/begin:
+    post:
+      operationId: beginClosedLoad
+      summary: Closes an empty cluster to viewers, so that its first load builds each index only once.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Load"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/load/finish:
+    post:
+      operationId: finishClosedLoad
+      summary: Has the other copies take the files, and opens the cluster once two hold each index. Send it until the state is open.
+      x-roles: [admin]
+      responses:
+        "200": {$ref: "#/components/responses/Load"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/reloads:
     post:
       operationId: beginReload
@@ -1228,6 +1246,16 @@ components:
         application/yaml: {schema: {type: string}}
 
   responses:
+    Load:
+      description: How far the closed load has come.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [state, awaited_shards]
+            properties:
+              state: {type: string, enum: [loading, copying, open]}
+              awaited_shards: {type: array, items: {type: integer}, description: Those that were found to lack a second search copy.}
     Error:
       description: The request failed as a whole.
       content:

@@ -128,7 +128,7 @@ public final class SourceAudits implements Running {
 
   /** A row may still lack the takedown that a repair would have to keep. */
   private boolean isRestoring() {
-    return context.configuration().restoring() != Restoring.NO;
+    return context.configuration().restoring().isRestore();
   }
 
   private static String startOf(int group) {

@@ -57,7 +57,7 @@ public record StrayCopies(Context items, GroupSpec group, Activity activity) {
   }
 
   private boolean isRestoring() {
-    return items.configuration().restoring() != Restoring.NO;
+    return items.configuration().restoring().isRestore();
   }
 
   /** The version of the configuration under which all the lists were last compared. */

@@ -51,7 +51,7 @@ final class StartingPoints {
     isGroupOfItsOwn = consumerGroup.equals(source.groupId(context));
     Checkpoint.Saved copy = checkpoint.load();
     isRestored = !copy.offsets().isEmpty() && !copy.cluster().equals(context.clusterId());
-    isRestoring = context.configuration().restoring() != Restoring.NO;
+    isRestoring = context.configuration().restoring().isRestore();
     saved = copy.readBy(context.clusterId());
     committed = topics.committed(consumerGroup).orElse(saved);
   }

@@ -207,8 +207,19 @@ public final class ShardLeader {
     return through;
   }
 
+  /** A new assembler names none at first, which must not make the builder fetch the store. */
+  private void spareTheBuilder(String address) {
+    Configuration current = configuration();
+    if (current == null || !current.restoring().buildsOnce()) {
+      replica.leaveOut(null);
+    } else if (!address.isEmpty()) {
+      replica.leaveOut(new NodeId(address));
+    }
+  }
+
   public void released(Released report) {
     long cut = report.getSequence();
+    spareTheBuilder(report.getBuilder());
     if (report.getHasStraggler()) {
       load.heldBack(env.loop().nanoTime());
     }

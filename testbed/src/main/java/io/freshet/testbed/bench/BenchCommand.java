@@ -262,7 +262,7 @@ public final class BenchCommand implements Subcommand {
     driver.timeDirectly(load.directEvery);
     if (remote.resume == null) {
       progress("loading %,d items with seed %d".formatted(load.items, load.seed));
-      rate = driver.load(this::progress);
+      rate = driver.load(this::progress, !load.openLoad);
       Measurement.put(about, "loaded_items_per_second", rate);
       progress("loaded %,.0f items a second".formatted(rate));
     } else {

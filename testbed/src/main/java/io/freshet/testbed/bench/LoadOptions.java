@@ -95,6 +95,10 @@ final class LoadOptions {
   @Option(names = "--seed", description = "Chooses all data (default: a fresh one).")
   long seed = freshSeed();
 
+  @Option(
+ names = "--open-load", description = "Leaves the cluster open during a first load of a million items a shard or more.")
+  boolean openLoad;
+
   @Option(names = "--no-vectors", description = "Stores embeddings without indexing them.")
   boolean noVectors;
 

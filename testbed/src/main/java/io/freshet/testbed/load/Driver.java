@@ -107,13 +107,24 @@ public final class Driver {
    * runs until every copy has them.
    */
   public double load() {
-    return load(_ -> {});
+    return load(_ -> {}, /* mayClose= */ false);
   }
 
-  /** The same, with a line of progress now and then. */
-  public double load(Consumer<String> listener) {
+  /**
+   * The same, with a line of progress now and then.
+   *
+   * @param mayClose whether a large load keeps the cluster closed to viewers
+   */
+  public double load(Consumer<String> listener, boolean mayClose) {
     long began = System.nanoTime();
+    ClosedLoad closed = new ClosedLoad(plan, target);
+    boolean isClosed = mayClose && closed.begin();
     new InitialLoad(plan, sender).run(listener);
+    if (isClosed) {
+      listener.accept("these items are in, and the closed cluster now copies its files");
+      closed.finish();
+      listener.accept("the cluster is open");
+    }
     target.awaitCopies();
     return plan.items() * 1e9 / plan.parts() / (System.nanoTime() - began);
   }

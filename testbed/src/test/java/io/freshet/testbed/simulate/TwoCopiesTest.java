@@ -1,5 +1,8 @@
 package io.freshet.testbed.simulate;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Comparator;
+import io.freshet.model.config.Restoring;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,6 +116,96 @@ class TwoCopiesTest {
     endTheLoad();
   }
 
+  /** What befalls the builder, the leader or the third node of a closed load. */
+  enum Mishap {
+    NONE,
+    CRASH,
+    WIPE,
+    FREEZE
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, 0, false",
+    "CRASH, 0, false",
+    "WIPE, 0, false",
+    "CRASH, 1, false",
+    "WIPE, 1, false",
+    "FREEZE, 2, false",
+    "WIPE, 2, false",
+    "CRASH, 0, true",
+    "WIPE, 0, true",
+    "WIPE, 1, true",
+    "CRASH, -1, false",
+    "CRASH, -1, true"
+  })
+  void closedLoadIsBuiltOnceAndLosesNothing(Mishap mishap, int victim, boolean whileShipping) {
+    beginTheLoad(Restoring.BUILDING_ONCE);
+    world.runFor(Duration.ofSeconds(8));
+    long cut = cut();
+    List<SimulatedNode> roles = new ArrayList<>(followers());
+    roles.sort(Comparator.comparing(machine -> !hasReached(machine, cut)));
+    roles.add(1, simulation.health.shardLeader(0).orElseThrow());
+    String builder = roles.getFirst().id().address();
+    assertThat(roles).filteredOn(machine -> hasReached(machine, cut)).containsExactly(roles.getFirst());
+    assertThat(copiesBehind())
+        .hasSize(3)
+        .contains("shard 0's staging copy on " + builder + " has not caught up");
+    assertThat(shardsOnOneCopy()).containsExactly(0);
+
+    if (whileShipping) {
+      loads = false;
+      enter(Restoring.SHIPPING);
+      world.runFor(Duration.ofMillis(world.random().nextInt(600)));
+    }
+    for (SimulatedNode machine : victim < 0 ? roles : List.of(roles.get(victim))) {
+      switch (mishap) {
+        case NONE -> {}
+        case CRASH -> machine.crash();
+        case WIPE -> machine.disk().wipe();
+        case FREEZE -> machine.pause();
+      }
+    }
+    if (victim >= 0 && !whileShipping) {
+      cluster.avoid(roles.get(victim));
+      int seenBefore = seen;
+      // A builder is waited for during the first 20 s.
+      world.runFor(Duration.ofSeconds(40));
+      assertThat(seen).as("the load goes on with two nodes").isGreaterThan(seenBefore + 1000);
+    }
+    simulation.heal();
+    world.runFor(Duration.ofSeconds(5));
+    loads = false;
+    enter(Restoring.SHIPPING);
+    simulation.await(() -> shardsOnOneCopy().stream().findAny().map(shard -> "one copy"));
+    assertTwoCopiesHoldTheCutFor(Duration.ofSeconds(1));
+    enter(Restoring.NO);
+    endTheLoad();
+  }
+
+  private void enter(Restoring step) {
+    simulation.<Boolean>insist((done, failed) ->
+        cluster.ask(
+            cluster.anyMachine(),
+            node ->
+                node.control().admin().configuration()
+                    .thenCompose(present -> node.control().admin().install(present.restoring(step)))
+                    .thenApply(_ -> true),
+            done,
+            failed));
+  }
+
+  private List<Integer> shardsOnOneCopy() {
+    return simulation.<List<Integer>>insist((done, failed) ->
+        cluster.ask(cluster.anyMachine(), node -> node.rebuilds().shardsOnOneCopy(), done, failed));
+  }
+
+  private long cut() {
+    return world
+        .await(requireNonNull(cluster.nodeOn(cluster.anyMachine())).control().cuts().read())
+        .sequence(0);
+  }
+
   @Test
   void liveWriteEndsTheRestOfAThirdCopy() {
     beginTheLoad();
@@ -170,10 +263,7 @@ class TwoCopiesTest {
   private void assertTwoCopiesHoldTheCutFor(Duration time) {
     for (long look = time.dividedBy(BETWEEN_BATCHES); look > 0; look--) {
       world.runFor(BETWEEN_BATCHES);
-      long cut =
-          world
-              .await(requireNonNull(cluster.nodeOn(cluster.anyMachine())).control().cuts().read())
-              .sequence(0);
+      long cut = cut();
       assertThat(cluster.machines())
           .filteredOn(machine -> hasReached(machine, cut))
           .hasSizeGreaterThan(1);
@@ -196,9 +286,16 @@ class TwoCopiesTest {
   }
 
   private void beginTheLoad() {
+    beginTheLoad(Restoring.NO);
+  }
+
+  private void beginTheLoad(Restoring step) {
     cluster.wrapIndexes(CopyableIndexes::new);
     simulation.bootQuietly();
     world.runFor(Duration.ofSeconds(3));
+    if (step != Restoring.NO) {
+      enter(step);
+    }
     loadNext();
     lookNext();
     simulation.await(() -> Optional.of("few items are served").filter(_ -> seen < 2000));

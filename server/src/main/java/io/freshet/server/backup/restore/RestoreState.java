@@ -32,7 +32,7 @@ public record RestoreState(
     return new RestoreState(
         point,
         point != null && step != Restoring.LOADING,
-        step != Restoring.NO,
+        step.isRestore(),
         present.map(Configuration::version).orElse(0L));
   }
 
