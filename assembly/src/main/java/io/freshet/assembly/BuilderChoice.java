@@ -1,23 +1,23 @@
 package io.freshet.assembly;
 
-import com.google.common.collect.Maps;
-import java.util.function.ToLongFunction;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
 import io.freshet.runtime.NodeId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the one replica that builds a shard's index in a closed load. It is the one that has come
- * furthest of those that answer, so every assembler finds the same, and a builder that is lost costs
- * only time. See journal/closed-loads.md.
+ * furthest of those that answer, so every assembler finds the same, and a builder that is lost
+ * costs only time. See journal/closed-loads.md.
  */
 final class BuilderChoice {
   /** A replica that is so few changes behind is as good as the furthest. */
@@ -54,7 +54,8 @@ final class BuilderChoice {
         link -> isAway && !link.hasAnswered() ? Long.MAX_VALUE : link.straggling().sequence();
     long furthest = able.values().stream().mapToLong(progress).max().orElse(0);
     Set<NodeId> ahead =
-        Maps.filterValues(able, link -> progress.applyAsLong(link) >= furthest - CLOSE_BEHIND).keySet();
+        Maps.filterValues(able, link -> progress.applyAsLong(link) >= furthest - CLOSE_BEHIND)
+            .keySet();
     if (builder == null || !ahead.contains(builder)) {
       NodeId wanted = map.placement(shard).staging().getFirst();
       // The next node after the leader, so that a few nodes share several shards evenly.

@@ -1,6 +1,5 @@
 package io.freshet.assembly;
 
-import io.freshet.model.config.Restoring;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -262,7 +261,8 @@ final class IndexLinks {
     return BuildStanding.newBuilder()
         .setShare(share)
         .setHasTwoCopies(
- live.values().stream().filter(link -> share(map, link, front, cut) == 1).count() >= Math.clamp(links.size(), 1, COPIES_BEFORE_RELEASE))
+            live.values().stream().filter(link -> share(map, link, front, cut) == 1).count()
+                >= Math.clamp(links.size(), 1, COPIES_BEFORE_RELEASE))
         .setReady(share == 1)
         .addAllMisfits(misfits)
         .addAllOutOfHeap(

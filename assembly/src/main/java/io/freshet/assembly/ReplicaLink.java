@@ -1,7 +1,5 @@
 package io.freshet.assembly;
 
-import java.util.stream.Stream;
-import java.util.function.ToLongFunction;
 import static com.google.common.base.Verify.verify;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +23,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -303,15 +303,20 @@ final class ReplicaLink {
   private Publication probe() {
     Publication.Builder probe = publications.get();
     if (rest.isOn()) {
-      probe.setRestsForBytes(
-          mostOfOthers(ReplicaState::getHeldMebibytes));
+      probe.setRestsForBytes(mostOfOthers(ReplicaState::getHeldMebibytes));
       probe.setRestsForDiskBytes(mostOfOthers(ReplicaState::getDiskMebibytes));
     }
     return probe.build();
   }
 
   private long mostOfOthers(ToLongFunction<ReplicaState> mebibytes) {
-    return index.othersThan(this).flatMap(other -> Stream.ofNullable(other.state)).mapToLong(mebibytes).max().orElse(0) << 20;
+    return index
+            .othersThan(this)
+            .flatMap(other -> Stream.ofNullable(other.state))
+            .mapToLong(mebibytes)
+            .max()
+            .orElse(0)
+        << 20;
   }
 
   private long probePeriodNanos(long now) {

@@ -194,7 +194,8 @@ final class RaftTransport implements Transport {
         && state.isVotingMember(member)
         && knowsTheMembers(member, state.effectiveGroupMembers().getLogIndex())
         && state.remoteVotingMembers().stream()
-                .filter(other -> !other.equals(member) && matchIndex((Member) other) >= state.commitIndex())
+                .filter(other ->
+                    !other.equals(member) && matchIndex((Member) other) >= state.commitIndex())
                 .count()
             >= state.votingMemberCount() / 2;
   }

@@ -235,7 +235,13 @@ public final class Server implements AutoCloseable {
         unlessStopped(node.stop().orTimeout(HANDOVER_TIME.toSeconds(), TimeUnit.SECONDS));
       }
     });
-    own(new ResourceWatch(environment, settings.data(), node::collections, indexes::heldBytes, indexes::reservedDiskBytes));
+    own(
+        new ResourceWatch(
+            environment,
+            settings.data(),
+            node::collections,
+            indexes::heldBytes,
+            indexes::reservedDiskBytes));
     own(new HeapTrimmer(settings.data()));
     return node;
   }

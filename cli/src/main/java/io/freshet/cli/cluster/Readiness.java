@@ -8,6 +8,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Asks a node whether it serves. */
@@ -21,7 +22,9 @@ final class Readiness implements AutoCloseable {
         .or(() ->
             refusal(request(url + "/v1/search").POST(BodyPublishers.ofString("{\"limit\":1}"))))
         // Only an operator's command can open it, and that needs the cluster started.
-        .filter(why -> !why.contains(Backend.CLOSED) && !why.contains(Backend.CLOSED_BY_GAP))
+        .filter(why ->
+            Stream.of(Backend.CLOSED, Backend.CLOSED_BY_GAP, Backend.CLOSED_FOR_A_LOAD)
+                .noneMatch(why::contains))
         .or(() -> refusal(request(url + "/v1/fence")));
   }
 

@@ -22,7 +22,9 @@ public final class LoadCommand extends CommandGroup {
     protected int run(FreshetClient client) {
       return print(
           client.call(Request.of("POST", "/v1/load/begin")),
-          _ -> say("The cluster is closed to viewers. Load it, and then run 'freshet load finish'."));
+          _ ->
+              say(
+                  "The cluster is closed to viewers. Load it, and then run 'freshet load finish'."));
     }
   }
 
@@ -37,7 +39,9 @@ public final class LoadCommand extends CommandGroup {
     protected int run(FreshetClient client) {
       Request finish = Request.of("POST", "/v1/load/finish");
       JsonNode load = client.call(finish);
-      for (int told = 0; !load.path("state").asString().equals("open"); load = client.call(finish)) {
+      for (int told = 0;
+          !load.path("state").asString().equals("open");
+          load = client.call(finish)) {
         int awaited = load.path("awaited_shards").size();
         if (awaited != told) {
           err().printf("Shards that wait for a second search copy: %d%n", awaited);

@@ -1,11 +1,10 @@
 package io.freshet.search.index;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemRecord;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
@@ -128,7 +128,8 @@ final class ColumnarIndex implements ShardIndex {
   ColumnarIndex(NodeResources node, Path folder, Configuration configuration) throws IOException {
     this.node = node;
     this.folder = folder;
-    bytesOfFiles = Suppliers.memoizeWithExpiration(() -> ShardIndexes.bytesIn(folder), BETWEEN_MEASURES);
+    bytesOfFiles =
+        Suppliers.memoizeWithExpiration(() -> ShardIndexes.bytesIn(folder), BETWEEN_MEASURES);
     CheckpointFile.Content saved = CheckpointFile.read(folder);
     ByteReader description = saved == null ? null : new ByteReader(saved.description());
     if (description == null) {

@@ -1,6 +1,5 @@
 package io.freshet.search.replica;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,10 @@ final class FileSender {
   /**
    * @param isUnserved whether the cluster waits for these files, and serves nobody meanwhile
    */
-  FileSender(Environment env, Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers, BooleanSupplier isUnserved) {
+  FileSender(
+      Environment env,
+      Function<FilesRequest, CompletableFuture<IndexFiles.Source>> offers,
+      BooleanSupplier isUnserved) {
     this.isUnserved = isUnserved;
     this.loop = env.loop();
     this.workers = env.workers();

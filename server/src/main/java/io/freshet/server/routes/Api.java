@@ -1,6 +1,5 @@
 package io.freshet.server.routes;
 
-import io.freshet.server.routes.admin.LoadRoutes;
 import io.freshet.control.Role;
 import io.freshet.server.http.Route;
 import io.freshet.server.recovery.RecoveryRoutes;
@@ -11,6 +10,7 @@ import io.freshet.server.routes.admin.CollectionRoutes;
 import io.freshet.server.routes.admin.ConfigRoutes;
 import io.freshet.server.routes.admin.ErasureRoutes;
 import io.freshet.server.routes.admin.KeyRoutes;
+import io.freshet.server.routes.admin.LoadRoutes;
 import io.freshet.server.routes.admin.ReleaseRoutes;
 import io.freshet.server.routes.admin.RestoreRoutes;
 import io.freshet.server.routes.admin.SourceRoutes;

@@ -17,7 +17,6 @@ import io.freshet.control.recovery.Recovery;
 import io.freshet.model.Gap;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;

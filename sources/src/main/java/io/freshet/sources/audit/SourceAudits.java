@@ -6,7 +6,6 @@ import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Running;

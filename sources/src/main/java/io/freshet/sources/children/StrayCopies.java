@@ -11,7 +11,6 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;

@@ -1,6 +1,5 @@
 package io.freshet.sources.kafka;
 
-import io.freshet.model.config.Restoring;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Task;
 import java.util.Collection;

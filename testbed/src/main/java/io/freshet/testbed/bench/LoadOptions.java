@@ -96,7 +96,9 @@ final class LoadOptions {
   long seed = freshSeed();
 
   @Option(
- names = "--open-load", description = "Leaves the cluster open during a first load of a million items a shard or more.")
+      names = "--open-load",
+      description =
+          "Leaves the cluster open during a first load of a million items a shard or more.")
   boolean openLoad;
 
   @Option(names = "--no-vectors", description = "Stores embeddings without indexing them.")

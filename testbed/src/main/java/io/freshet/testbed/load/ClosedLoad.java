@@ -39,7 +39,8 @@ final class ClosedLoad {
   /** Returns once the cluster is open. It stays closed for as long as other parts add items. */
   void finish() {
     long deadline = System.nanoTime() + PATIENCE_WITH_OTHER_PARTS.toNanos();
-    for (long most = 0; plan.parts() > 1 && most < plan.items() && System.nanoTime() - deadline < 0; ) {
+    for (long most = 0;
+        plan.parts() > 1 && most < plan.items() && System.nanoTime() - deadline < 0; ) {
       long items = items();
       if (items > most) {
         most = items;
@@ -48,7 +49,9 @@ final class ClosedLoad {
       pause();
     }
     deadline = System.nanoTime() + PATIENCE_WITH_THE_COPIES.toNanos();
-    for (Http.Reply reply = post("/v1/load/finish"); !isOpen(reply); reply = post("/v1/load/finish")) {
+    for (Http.Reply reply = post("/v1/load/finish");
+        !isOpen(reply);
+        reply = post("/v1/load/finish")) {
       if (System.nanoTime() - deadline > 0) {
         throw new CommandException("the cluster did not open after its load: " + reply);
       }
@@ -64,7 +67,12 @@ final class ClosedLoad {
     Http.Reply status = http.get(Http.ANY, "/v1/status");
     return !status.isOk()
         ? 0
-        : status.json().path("shards").valueStream().mapToLong(shard -> shard.path("items").asLong(0)).sum();
+        : status
+            .json()
+            .path("shards")
+            .valueStream()
+            .mapToLong(shard -> shard.path("items").asLong(0))
+            .sum();
   }
 
   private Http.Reply post(String path) {

@@ -50,9 +50,7 @@ class ClosedLoadTest {
 
       restartAll(cluster);
       importFile(node, 1);
-      await()
-          .atMost(Duration.ofSeconds(30))
-          .until(() -> missingSearchCopies(node) == 2);
+      await().atMost(Duration.ofSeconds(30)).until(() -> missingSearchCopies(node) == 2);
       assertThat(node.send("POST", "/v1/load/finish", "").body()).contains("copying");
       restartAll(cluster);
       assertThat(node.command("load", "finish").out()).contains("The cluster is open.");
@@ -61,7 +59,11 @@ class ClosedLoadTest {
           .atMost(Duration.ofSeconds(120))
           .until(() -> node.get("/v1/status").json().path("healthy").asBoolean());
       assertThat(node.command("audit").exitCode()).isZero();
-      assertThat(node.send("POST", "/v1/search", "{\"q\":\"loaded\",\"count\":true}").json().path("total").asInt())
+      assertThat(
+              node.send("POST", "/v1/search", "{\"q\":\"loaded\",\"count\":true}")
+                  .json()
+                  .path("total")
+                  .asInt())
           .isEqualTo(2 * ITEMS_A_FILE);
       node.write(put("late", "catalog", 1, "{'title':'late'}"));
       assertThat(node.send("POST", "/v1/load/begin", "").status()).isEqualTo(409);
@@ -77,7 +79,10 @@ class ClosedLoadTest {
   }
 
   private static long missingSearchCopies(Caller node) {
-    return node.get("/v1/status").json().path("problems").valueStream()
+    return node.get("/v1/status")
+        .json()
+        .path("problems")
+        .valueStream()
         .filter(problem -> problem.asString().contains("s search copy on "))
         .count();
   }

@@ -1,8 +1,5 @@
 package io.freshet.testbed.simulate;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Comparator;
-import io.freshet.model.config.Restoring;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.search.query.ItemLookup;
 import io.freshet.search.replica.SearchReplicas;
 import io.freshet.simulation.SimulatedNode;
@@ -19,12 +17,14 @@ import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -147,7 +147,9 @@ class TwoCopiesTest {
     roles.sort(Comparator.comparing(machine -> !hasReached(machine, cut)));
     roles.add(1, simulation.health.shardLeader(0).orElseThrow());
     String builder = roles.getFirst().id().address();
-    assertThat(roles).filteredOn(machine -> hasReached(machine, cut)).containsExactly(roles.getFirst());
+    assertThat(roles)
+        .filteredOn(machine -> hasReached(machine, cut))
+        .containsExactly(roles.getFirst());
     assertThat(copiesBehind())
         .hasSize(3)
         .contains("shard 0's staging copy on " + builder + " has not caught up");
@@ -188,7 +190,9 @@ class TwoCopiesTest {
         cluster.ask(
             cluster.anyMachine(),
             node ->
-                node.control().admin().configuration()
+                node.control()
+                    .admin()
+                    .configuration()
                     .thenCompose(present -> node.control().admin().install(present.restoring(step)))
                     .thenApply(_ -> true),
             done,

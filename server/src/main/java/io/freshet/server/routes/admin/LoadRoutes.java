@@ -29,7 +29,8 @@ public final class LoadRoutes {
   public List<Route> routes() {
     return List.of(
         Route.post("/v1/load/begin", _ -> backend.admin().configuration().thenCompose(this::begin)),
-        Route.post("/v1/load/finish", _ -> backend.admin().configuration().thenCompose(this::finish)));
+        Route.post(
+            "/v1/load/finish", _ -> backend.admin().configuration().thenCompose(this::finish)));
   }
 
   private CompletableFuture<Reply> begin(Configuration present) {
@@ -86,7 +87,9 @@ public final class LoadRoutes {
 
   private static Reply reply(Restoring step, List<Integer> awaitedShards) {
     String state =
-        step == Restoring.BUILDING_ONCE ? "loading" : step == Restoring.SHIPPING ? "copying" : "open";
+        step == Restoring.BUILDING_ONCE
+            ? "loading"
+            : step == Restoring.SHIPPING ? "copying" : "open";
     return Reply.value(Map.of("state", state, "awaited_shards", awaitedShards));
   }
 }

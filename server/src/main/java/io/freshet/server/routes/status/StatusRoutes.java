@@ -150,7 +150,10 @@ public final class StatusRoutes {
     if (map == null) {
       return completedFuture(ClusterStatus.notJoined(nodes.self(), control, List.of()));
     }
-    List<String> closed = of.isClosed() ? List.of(of.closed()) : of.isInAClosedLoad() ? List.of(Backend.CLOSED_FOR_A_LOAD) : List.of();
+    List<String> closed =
+        of.isClosed()
+            ? List.of(of.closed())
+            : of.isInAClosedLoad() ? List.of(Backend.CLOSED_FOR_A_LOAD) : List.of();
     var shards = of.shardStatuses(map);
     var splitting = Splitting.of(of, map, control, splits, shards);
     var sources = of.attempt(of.sourceStatuses());
