@@ -56,7 +56,7 @@ class ClosedLoadTest {
       assertThat(node.command("load", "finish").out()).contains("The cluster is open.");
 
       await()
-          .atMost(Duration.ofSeconds(120))
+          .atMost(Duration.ofMinutes(2))
           .until(() -> node.get("/v1/status").json().path("healthy").asBoolean());
       assertThat(node.command("audit").exitCode()).isZero();
       assertThat(
