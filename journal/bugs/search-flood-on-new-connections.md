@@ -25,7 +25,7 @@ The flood was not run with TLS, where a new connection also waits for the handsh
 
 ## The test
 
-`PacedAcceptsTest`, which fails without the fix.
+`FloodTest.aCrowdMovesNoSlowerWhenTurnsGrowLong`. With TLS this fix was not enough, and [`NewConnections` has replaced it](../sharing-searches.md#thousands-of-new-connections).
 
 ## The cost
 
