@@ -1,5 +1,6 @@
 package io.freshet.control.group;
 
+import java.util.stream.Collectors;
 import io.freshet.control.layout.Speeds;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -16,8 +17,8 @@ import java.util.Set;
  * Decides which nodes are marked as slow: those whose cores are much slower than most, and those
  * that are left a much smaller share of their cores. See journal/slow-nodes.md.
  *
- * <p>A node that has been relieved may look well for that reason alone. So a mark outlasts its
- * cause, and twice as long each time that it returns.
+ * <p>A node that has been relieved may look well for that reason alone. So a mark for
+ * a small share outlasts its cause, and twice as long each time that it returns.
  */
 final class SlowNodes {
   private static final double STARVED_BELOW = 0.75;
@@ -45,7 +46,7 @@ final class SlowNodes {
   SlowNodes(Collection<Member> members) {
     members.stream()
         .filter(Member::getSlow)
-        .forEach(member -> mark(member.getAddress(), Duration.ZERO));
+        .forEach(member -> hold(member.getAddress(), Duration.ZERO));
   }
 
   boolean isSlow(String node) {
@@ -69,20 +70,23 @@ final class SlowNodes {
     Set<String> before = Set.copyOf(marked);
     Speeds speeds = new Speeds(beats.stream().map(Heartbeat::getSelf).toList());
     double usual = usualShare(beats);
-    List<String> worstFirst =
+    List<Heartbeat> worstFirst =
         beats.stream()
-            .filter(beat -> looksSlow(beat, speeds, usual))
+            .filter(beat ->
+                isStarved(beat, usual) || speeds.hasSlowCores(beat.getSelf(), isSlow(address(beat))))
             .sorted(
                 Comparator.comparingDouble(
                         (Heartbeat beat) -> share(beat) * speeds.relative(beat.getSelf()))
                     .thenComparing(SlowNodes::address))
-            .map(SlowNodes::address)
             .toList();
-    worstFirst.stream().filter(marked::contains).forEach(node -> mark(node, now));
-    marked.removeIf(node -> hasLapsed(node, now));
-    for (String node : worstFirst) {
-      if (marked.size() < Math.max(1, beats.size() / NODES_A_MARK)) {
-        mark(node, now);
+    Set<String> lookSlow = worstFirst.stream().map(SlowNodes::address).collect(Collectors.toSet());
+    marked.removeIf(node -> !lookSlow.contains(node) && hasLapsed(node, now));
+    for (Heartbeat beat : worstFirst) {
+      if (isSlow(address(beat)) || marked.size() < Math.max(1, beats.size() / NODES_A_MARK)) {
+        if (isStarved(beat, usual)) {
+          hold(address(beat), now);
+        }
+        marked.add(address(beat));
       }
     }
     histories.values().removeIf(history -> now.minus(history.seenAt()).compareTo(MEMORY) > 0);
@@ -99,13 +103,11 @@ final class SlowNodes {
     return 1 - beat.getCondition().getLostCpuPercent() / 100.0;
   }
 
-  private boolean looksSlow(Heartbeat beat, Speeds speeds, double usual) {
-    boolean isMarked = marked.contains(address(beat));
-    return share(beat) < usual * (isMarked ? STARVED_UNTIL : STARVED_BELOW)
-        || speeds.hasSlowCores(beat.getSelf(), isMarked);
+  private boolean isStarved(Heartbeat beat, double usual) {
+    return share(beat) < usual * (isSlow(address(beat)) ? STARVED_UNTIL : STARVED_BELOW);
   }
 
-  private void mark(String node, Duration now) {
+  private void hold(String node, Duration now) {
     History earlier = histories.get(node);
     int added = marked.add(node) ? 1 : 0;
     histories.put(node, new History(earlier == null ? 0 : earlier.returns() + added, now));

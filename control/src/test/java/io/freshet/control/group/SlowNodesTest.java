@@ -44,6 +44,25 @@ class SlowNodesTest {
     assertThat(IntStream.range(0, 9).filter(node -> marks.isSlow("n" + node))).containsExactly(0);
   }
 
+  /** A core that was timed beside a start may soon show a better time. */
+  @Test
+  void markForSlowCoresEndsWithItsCause() {
+    marks.judge(now, withSpeeds(1000, 3000, 3000));
+    assertThat(marks.isSlow("n0")).isTrue();
+
+    marks.judge(now.plusSeconds(1), withSpeeds(2900, 3000, 3000));
+    assertThat(marks.isSlow("n0")).isFalse();
+  }
+
+  private static List<Heartbeat> withSpeeds(int... speeds) {
+    return IntStream.range(0, speeds.length)
+        .mapToObj(node ->
+            Heartbeat.newBuilder()
+                .setSelf(Member.newBuilder().setAddress("n" + node).setSpeed(speeds[node]))
+                .build())
+        .toList();
+  }
+
   @Test
   void linksOfOneNodeAreNamedTogether() {
     Map<String, Heartbeat> beats = new HashMap<>();
