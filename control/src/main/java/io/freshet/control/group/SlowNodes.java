@@ -1,6 +1,5 @@
 package io.freshet.control.group;
 
-import java.util.stream.Collectors;
 import io.freshet.control.layout.Speeds;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
@@ -12,17 +11,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Decides which nodes are marked as slow: those whose cores are much slower than most, and those
  * that are left a much smaller share of their cores. See journal/slow-nodes.md.
  *
- * <p>A node that has been relieved may look well for that reason alone. So a mark for
- * a small share outlasts its cause, and twice as long each time that it returns.
+ * <p>A node that has been relieved may look well for that reason alone. So a mark for a small share
+ * outlasts its cause, and twice as long each time that it returns.
  */
 final class SlowNodes {
   private static final double STARVED_BELOW = 0.75;
-  private static final double STARVED_UNTIL = 0.85;
+  static final double STARVED_UNTIL = 0.85;
   private static final Duration FIRST_HOLD = Duration.ofSeconds(30);
   private static final int MOST_DOUBLINGS = 5;
   private static final Duration MEMORY = Duration.ofMinutes(30);
@@ -73,13 +73,20 @@ final class SlowNodes {
     List<Heartbeat> worstFirst =
         beats.stream()
             .filter(beat ->
-                isStarved(beat, usual) || speeds.hasSlowCores(beat.getSelf(), isSlow(address(beat))))
+                isStarved(beat, usual)
+                    || speeds.hasSlowCores(beat.getSelf(), isSlow(address(beat))))
             .sorted(
                 Comparator.comparingDouble(
                         (Heartbeat beat) -> share(beat) * speeds.relative(beat.getSelf()))
                     .thenComparing(SlowNodes::address))
             .toList();
     Set<String> lookSlow = worstFirst.stream().map(SlowNodes::address).collect(Collectors.toSet());
+    for (Heartbeat beat : beats) {
+      // Sparing it would now give its work to nodes that are far worse off.
+      if (usual < STARVED_BELOW * share(beat) && !lookSlow.contains(address(beat))) {
+        marked.remove(address(beat));
+      }
+    }
     marked.removeIf(node -> !lookSlow.contains(node) && hasLapsed(node, now));
     for (Heartbeat beat : worstFirst) {
       if (isSlow(address(beat)) || marked.size() < Math.max(1, beats.size() / NODES_A_MARK)) {

@@ -59,6 +59,9 @@ final class Warnings {
       return "its cores have %d%% of the usual speed"
           .formatted(Math.round(100 * speeds.relative(beat.getSelf())));
     }
+    if (SlowNodes.share(beat) >= SlowNodes.STARVED_UNTIL * usual) {
+      return "its cores were lately taken from it. It has them again, and the mark will end";
+    }
     return "its host or other programs have lately taken its cores. It is now left %d%% of them, and the usual node %d%%"
         .formatted(Math.round(100 * SlowNodes.share(beat)), Math.round(100 * usual));
   }

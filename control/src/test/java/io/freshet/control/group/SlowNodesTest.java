@@ -38,6 +38,15 @@ class SlowNodesTest {
   }
 
   @Test
+  void markEndsAtOnceIfTheOthersHaveBecomeFarWorseOff() {
+    run(3, Duration.ofSeconds(5), node -> node == 0 ? 60 : 0);
+    assertThat(marks.isSlow("n0")).isTrue();
+
+    run(3, Duration.ofSeconds(2), node -> node == 0 ? 40 : 84);
+    assertThat(marks.isSlow("n0")).isFalse();
+  }
+
+  @Test
   void thirdThatIsStolenIsSlowAndAFifthIsNot() {
     run(9, Duration.ofSeconds(5), node -> node == 0 ? 33 : node == 1 ? 20 : 7);
 
