@@ -34,6 +34,7 @@ At 850 searches a second the node fitted into one core, and no row had more than
 
 - I expected short slices (`sched_setattr`), which need no privilege, to be the answer. They gained nothing: the wait comes from where a thread is placed, and not from when it may preempt.
 - At first query threads kept -5 until they took 60% of the cores. A cold node under its full traffic then gave the compiler 5 s in 30, and the index's writer fell 7 s behind, so it stayed slow.
+- At first the compiler gave way again after one period with its share, since what it took looked like room. On three saturated machines it then got 0.3 of a core for over three minutes. Now the tries grow as rare as one in 4 s.
 - Java's threads are never put into the idle class. Each pause of the collector waits for them, and beside another program's busy thread that could take a second.
 - Without privilege the compiler could be put at 19, which the table favours. But a node that then fills its cores with new code, as in a load, would never get that code compiled.
 

@@ -25,9 +25,6 @@ public final class SearchesFirst implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofMillis(250);
   private static final int PERIODS_A_LOOK_FOR_THREADS = 8;
 
-  /** With fewer cores than this idle or theirs, upkeep and the compiler take their share again. */
-  private static final double LEAST_SPARE_CORES = 0.25;
-
   /** Past this share of full cores, raised searches would starve the log and the index's writer. */
   private static final double MOST_SHARE_OF_RAISED_QUERIES = 0.2;
 
@@ -54,11 +51,11 @@ public final class SearchesFirst implements AutoCloseable {
   /**
    * What one period has shown.
    *
-   * @param spareCores how many cores were idle, or ran the compiler or a compaction
+   * @param hasRoom as {@link SpareTime} judges it
    * @param queryShare the share of the cores that ran queries
    * @param compilerSeconds the compiler's CPU time since the process began
    */
-  record Load(double spareCores, double queryShare, double compilerSeconds) {}
+  record Load(boolean hasRoom, double queryShare, double compilerSeconds) {}
 
   private final Path proc = Path.of("/proc");
   private final CpuCounters counters = new CpuCounters(proc);
@@ -66,6 +63,7 @@ public final class SearchesFirst implements AutoCloseable {
   private final Map<String, ThreadPriority> given = new HashMap<>();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("priorities").unstarted(this::run);
+  private final SpareTime spareTime = new SpareTime();
   private double compilerSeconds;
   private long measuredNanos = System.nanoTime();
 
@@ -75,7 +73,7 @@ public final class SearchesFirst implements AutoCloseable {
 
   /** The priorities for the next period. A kind that is left out stays as it is. */
   static Map<Kind, ThreadPriority> choose(Load load, boolean mayRaise) {
-    boolean hasRoom = load.spareCores() >= LEAST_SPARE_CORES;
+    boolean hasRoom = load.hasRoom();
     if (!mayRaise) {
       return hasRoom && load.compilerSeconds() >= COMPILER_SECONDS_BEFORE_A_LASTING_STEP
           ? Map.of(Kind.COMPILER, ThreadPriority.MODEST)
@@ -110,7 +108,7 @@ public final class SearchesFirst implements AutoCloseable {
       LOG.debug("The node is stopping");
     } finally {
       // No thread is left in the idle class with nobody to take it out.
-      give(choose(new Load(0, 1, 0), mayRaise));
+      give(choose(new Load(false, 1, 0), mayRaise));
     }
   }
 
@@ -157,9 +155,11 @@ public final class SearchesFirst implements AutoCloseable {
             + compiling
             + ran.getOrDefault(Kind.COMPACTION, 0.0);
     return period.all() == 0
-        ? new Load(0, 0, compilerSeconds)
+        ? new Load(false, 0, compilerSeconds)
         : new Load(
-            spare / seconds, ran.getOrDefault(Kind.QUERY, 0.0) / period.all(), compilerSeconds);
+            spareTime.hasRoomAfter(spare / seconds),
+            ran.getOrDefault(Kind.QUERY, 0.0) / period.all(),
+            compilerSeconds);
   }
 
   private void give(Map<Kind, ThreadPriority> chosen) {

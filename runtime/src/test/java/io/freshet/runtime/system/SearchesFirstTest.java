@@ -8,31 +8,49 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.ThreadPriority;
 import io.freshet.runtime.system.SearchesFirst.Load;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SearchesFirstTest {
   @Test
   void upkeepAndTheCompilerGiveWayOnlyWhileThereIsTimeToSpare() {
-    assertThat(choose(new Load(0.8, 0.3, 0), true))
+    assertThat(choose(new Load(true, 0.3, 0), true))
         .containsEntry(COMPILER, ThreadPriority.IDLE)
         .containsEntry(COMPACTION, ThreadPriority.IDLE)
         .containsEntry(QUERY, ThreadPriority.BRISK);
-    assertThat(choose(new Load(0.1, 0.1, 0), true))
+    assertThat(choose(new Load(false, 0.1, 0), true))
         .containsEntry(COMPILER, ThreadPriority.USUAL)
         .containsEntry(COMPACTION, ThreadPriority.UPKEEP)
         .containsEntry(QUERY, ThreadPriority.BRISK);
   }
 
   @Test
+  void onCoresThatStayFullTheCompilerKeepsItsShareNearlyAllTheTime() {
+    SpareTime time = new SpareTime();
+    boolean givesWay = true;
+    int periodsGivenWay = 0;
+    for (int period = 0; period < 200; period++) {
+      // It gets half a core unless it gives way, and nothing is idle.
+      givesWay = time.hasRoomAfter(givesWay ? 0 : 0.5);
+      periodsGivenWay += givesWay ? 1 : 0;
+    }
+    assertThat(periodsGivenWay).isBetween(5, 20);
+    assertThat(IntStream.range(0, 30).mapToObj(_ -> time.hasRoomAfter(0.8)).toList())
+        .endsWith(true, true, true);
+    assertThat(List.of(time.hasRoomAfter(0), time.hasRoomAfter(0.8))).containsExactly(false, true);
+  }
+
+  @Test
   void aFloodOfSearchesLosesItsPrecedence() {
-    assertThat(choose(new Load(0, 0.4, 0), true)).containsEntry(QUERY, ThreadPriority.USUAL);
+    assertThat(choose(new Load(false, 0.4, 0), true)).containsEntry(QUERY, ThreadPriority.USUAL);
   }
 
   @Test
   void aStepThatCannotBeTakenBackSparesAColdOrFullNode() {
-    assertThat(choose(new Load(1, 0.3, 5), false)).isEmpty();
-    assertThat(choose(new Load(0.1, 0.3, 30), false)).isEmpty();
-    assertThat(choose(new Load(1, 0.3, 30), false))
+    assertThat(choose(new Load(true, 0.3, 5), false)).isEmpty();
+    assertThat(choose(new Load(false, 0.3, 30), false)).isEmpty();
+    assertThat(choose(new Load(true, 0.3, 30), false))
         .hasSize(1)
         .containsEntry(COMPILER, ThreadPriority.MODEST);
   }

@@ -1,0 +1,29 @@
+package io.freshet.runtime.system;
+
+/**
+ * Judges, period by period, whether the cores have room for work that gives way. What that work
+ * takes while it does not give way looks like room too. So on cores that stay full it is made to
+ * give way ever more seldom, or it would get only half of its share.
+ */
+final class SpareTime {
+  private static final double LEAST_SPARE_CORES = 0.25;
+  private static final int MOST_PERIODS_BETWEEN_TRIES = 16;
+
+  private int periodsBetweenTries;
+  private int periodsLeft;
+
+  /**
+   * @param spareCores how many were idle in the last period, or did the work that gives way
+   */
+  boolean hasRoomAfter(double spareCores) {
+    if (periodsLeft > 0) {
+      periodsLeft = periodsLeft == 1 && spareCores < LEAST_SPARE_CORES ? 1 : periodsLeft - 1;
+    } else if (spareCores < LEAST_SPARE_CORES) {
+      periodsBetweenTries = Math.clamp(2 * periodsBetweenTries, 1, MOST_PERIODS_BETWEEN_TRIES);
+      periodsLeft = periodsBetweenTries;
+    } else {
+      periodsBetweenTries /= 2;
+    }
+    return periodsLeft == 0;
+  }
+}
