@@ -19,7 +19,7 @@ final class SpareTime {
     if (periodsLeft > 0) {
       periodsLeft = periodsLeft == 1 && spareCores < LEAST_SPARE_CORES ? 1 : periodsLeft - 1;
     } else if (spareCores < LEAST_SPARE_CORES) {
-      periodsBetweenTries = Math.clamp(2 * periodsBetweenTries, 1, MOST_PERIODS_BETWEEN_TRIES);
+      periodsBetweenTries = Math.clamp(2L * periodsBetweenTries, 1, MOST_PERIODS_BETWEEN_TRIES);
       periodsLeft = periodsBetweenTries;
     } else {
       periodsBetweenTries /= 2;
