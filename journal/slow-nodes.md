@@ -59,6 +59,9 @@ The control leader judges once in 40 ms for each node, so 384 nodes get a new ma
 
 The figures of 0.6.0 are the testers', from another day. The warnings of disks and links had ended 30 s later, and the node's mark after 70 s at most.
 
+**Another wrong guess:** I expected nodes on the same cores to get about the same share. But the idlest of them sees the most work of others, so in a fault test it was marked while its peers rehearsed.
+Sparing it would only have made it idler. Nodes now report which cores they run on, and each counts as the best of those that share them.
+
 A link's loss is the kernel's count of packets sent again, less those that the peer reported as duplicates. Without that correction, a peer that stalls would look like a bad link.
 These are *warnings*, and leave the cluster healthy: a fleet on shared hosts always has a slow machine, and operators wait for health between restarts.
 

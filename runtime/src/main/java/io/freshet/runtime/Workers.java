@@ -32,6 +32,11 @@ public interface Workers {
     return 0;
   }
 
+  /** The same for nodes that share their cores with each other; 0 if that is not known. */
+  default long coresId() {
+    return 0;
+  }
+
   /** How much of its cores the machine's host and other programs have lately left it, up to 1. */
   default double cpuShare() {
     return 1;

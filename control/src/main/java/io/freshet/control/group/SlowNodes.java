@@ -1,6 +1,7 @@
 package io.freshet.control.group;
 
 import io.freshet.control.layout.Speeds;
+import io.freshet.control.wire.Condition;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Member;
 import java.time.Duration;
@@ -63,10 +64,11 @@ final class SlowNodes {
    * Says whether any mark has changed.
    *
    * @param now how long this leader has led
-   * @param beats the last one of each live node
+   * @param reported the last heartbeat of each live node
    */
-  boolean judge(Duration now, Collection<Heartbeat> beats) {
+  boolean judge(Duration now, Collection<Heartbeat> reported) {
     judgedAt = now;
+    List<Heartbeat> beats = withSharedCoresAlike(reported);
     Set<String> before = Set.copyOf(marked);
     Speeds speeds = new Speeds(beats.stream().map(Heartbeat::getSelf).toList());
     double usual = usualShare(beats);
@@ -98,6 +100,28 @@ final class SlowNodes {
     }
     histories.values().removeIf(history -> now.minus(history.seenAt()).compareTo(MEMORY) > 0);
     return !marked.equals(before);
+  }
+
+  /**
+   * Nodes that share their cores take them from each other, and the idlest is left the least.
+   * Sparing it would move its work to the same cores, so each counts as the best of them.
+   */
+  private static List<Heartbeat> withSharedCoresAlike(Collection<Heartbeat> beats) {
+    Map<Long, Integer> leastLost = new HashMap<>();
+    beats.stream()
+        .map(Heartbeat::getCondition)
+        .filter(condition -> condition.getCoresId() != 0)
+        .forEach(condition ->
+            leastLost.merge(condition.getCoresId(), condition.getLostCpuPercent(), Math::min));
+    return beats.stream()
+        .map(beat -> {
+          Condition own = beat.getCondition();
+          int lost = leastLost.getOrDefault(own.getCoresId(), own.getLostCpuPercent());
+          return lost == own.getLostCpuPercent()
+              ? beat
+              : beat.toBuilder().setCondition(own.toBuilder().setLostCpuPercent(lost)).build();
+        })
+        .toList();
   }
 
   /** The median of the shares of their cores that the nodes are left. */

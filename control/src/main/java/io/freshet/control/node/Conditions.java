@@ -43,7 +43,9 @@ final class Conditions {
   private void look() {
     writeWaits.add(writeWait.get());
     Condition.Builder now =
-        Condition.newBuilder().setLostCpuPercent(percent(1 - env.workers().cpuShare()));
+        Condition.newBuilder()
+            .setLostCpuPercent(percent(1 - env.workers().cpuShare()))
+            .setCoresId(env.workers().coresId());
     writeWaits.stream()
         .filter(wait -> wait.compareTo(SLOW_WRITE) >= 0)
         .sorted(Comparator.reverseOrder())

@@ -47,6 +47,24 @@ class SlowNodesTest {
   }
 
   @Test
+  void nodesThatShareTheirCoresAreSlowOnlyTogether() {
+    int[] lostPercent = {70, 10, 10, 60, 60, 70, 10, 10, 10};
+    marks.judge(
+        now,
+        IntStream.range(0, 9)
+            .mapToObj(node ->
+                beat(
+                    node,
+                    Condition.newBuilder()
+                        .setLostCpuPercent(lostPercent[node])
+                        .setCoresId(1 + node / 3)))
+            .toList());
+
+    assertThat(IntStream.range(0, 9).filter(node -> marks.isSlow("n" + node)))
+        .containsExactly(3, 4, 5);
+  }
+
+  @Test
   void thirdThatIsStolenIsSlowAndAFifthIsNot() {
     run(9, Duration.ofSeconds(5), node -> node == 0 ? 33 : node == 1 ? 20 : 7);
 

@@ -1,6 +1,8 @@
 package io.freshet.runtime.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -81,6 +83,15 @@ final class CpuCounters {
   /** By id, the seconds that each counted thread ran in the last period. */
   Map<String, Double> ranByThread() {
     return ranByThread;
+  }
+
+  /** The same number for all processes that run on the same cores, under the same limits. */
+  long coresId() throws IOException {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putBytes(allowedCores().toByteArray());
+    for (String file : List.of("sys/kernel/random/boot_id", "sys/kernel/hostname", "self/cgroup")) {
+      hasher.putBytes(Files.readAllBytes(proc.resolve(file)));
+    }
+    return hasher.hash().asLong();
   }
 
   private BitSet allowedCores() throws IOException {

@@ -21,6 +21,7 @@ final class CpuShare {
   private final CpuCounters counters = new CpuCounters(Path.of("/proc"));
   private final int cores = Runtime.getRuntime().availableProcessors();
   private volatile double share = 1;
+  private volatile long coresId;
   private volatile double busyShare;
 
   /** From 0 to 1. */
@@ -33,10 +34,15 @@ final class CpuShare {
     return busyShare;
   }
 
+  long coresId() {
+    return coresId;
+  }
+
   /** One thread calls it, once a {@link #PERIOD}. Without Linux's counters the share stays 1. */
   void sample() {
     try {
       add(counters.next());
+      coresId = counters.coresId();
     } catch (IOException notLinux) {
       share = 1;
     }

@@ -80,6 +80,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public long coresId() {
+    return cpuShare.coresId();
+  }
+
+  @Override
   public double cpuShare() {
     return cpuShare.share();
   }

@@ -58,6 +58,9 @@ class CpuShareTest {
   @EnabledOnOs(OS.LINUX)
   void readsThisMachinesCounters() throws IOException {
     assertThat(new CpuCounters(Path.of("/proc")).next().ran()).isPositive();
+    assertThat(new CpuCounters(Path.of("/proc")).coresId())
+        .isEqualTo(new CpuCounters(Path.of("/proc")).coresId())
+        .isNotZero();
   }
 
   private void cores(int ticks) throws IOException {
