@@ -45,6 +45,9 @@ The hubs' long tick is gone. The 5 ms of assembling were a second wait behind th
 
 At 20 ms, a wait ended in silence by chance so often that a simulated shard made 70 rounds a second. Now the first silence frees no entry, and it makes 61, of which 7 are for deletes.
 
+Ticks are now multiples of the time of day, and not of each node's own clock, so that a batch waits for one tick and not for the latest of many. With three simulated leaders its wait fell from 14.1 to 12.1 ms.
+By arithmetic it gains 8 ms with the full size's eight hubs, if the clocks agree within a few milliseconds. It was not timed by itself on real machines.
+
 ## Wrong guesses
 
 - **We had deleted the write hubs before the figures came,** since a leader gets only 200 small requests a second without them. But a packet costs these machines about 290 µs, at both ends and in their tunnels together.

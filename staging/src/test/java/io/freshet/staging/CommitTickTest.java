@@ -71,6 +71,30 @@ class CommitTickTest {
   }
 
   @Test
+  void aBatchForSeveralLeadersWaitsForHalfATickOnAverage() {
+    double quiet = quietMillis();
+    cluster.splitInto(3);
+    cluster.world.runFor(Duration.ofSeconds(20));
+    List<Double> times = new ArrayList<>();
+    loop.repeat(
+        Duration.ofMillis(3),
+        () -> {
+          long start = loop.nanoTime();
+          List<Change> batch =
+              Stream.<Change>generate(() ->
+                      new Change.Put(
+                          ItemId.of("item-" + ++version), 0, Version.of(1), Fields.of("title")))
+                  .limit(20)
+                  .toList();
+          write("source-" + random.nextInt(20), batch)
+              .thenRun(() -> times.add((loop.nanoTime() - start) / 1e6));
+        });
+    cluster.world.runFor(Duration.ofSeconds(SECONDS));
+
+    assertThat(mean(times) - quiet).isLessThan(13);
+  }
+
+  @Test
   void anExpectDoesNotWaitInABusyShard() {
     double quiet = quietMillis();
     startPeak();

@@ -3,9 +3,7 @@ package io.freshet.staging.client;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
-import io.freshet.runtime.Workers;
 import io.freshet.staging.StagingMethods;
-import io.freshet.staging.tick.Cadence;
 import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
@@ -26,12 +24,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteHub {
   private final Loop loop;
-  private final Workers workers;
+  private final Environment env;
   private final WriteSender sender;
   private final Map<Integer, Line> lines = new HashMap<>();
 
   WriteHub(Environment env, WriteSender sender) {
-    this.workers = env.workers();
+    this.env = env;
     this.loop = env.loop();
     this.sender = sender;
     env.rpc().serve(StagingMethods.GATHER, (_, requests) -> gather(requests));
@@ -48,7 +46,7 @@ final class WriteHub {
 
   /** What waits for one shard. A source's requests keep their order. */
   private final class Line {
-    private final CommitTick tick = new CommitTick(() -> Cadence.of(workers), loop.nanoTime());
+    private final CommitTick tick = new CommitTick(env);
     private final Map<String, JoinedWrites> lastOfSource = new HashMap<>();
     private final List<JoinedWrites> waiting = new ArrayList<>();
     private Loop.@Nullable Timer timer;

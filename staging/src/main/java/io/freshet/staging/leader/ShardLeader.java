@@ -25,7 +25,6 @@ import io.freshet.staging.links.LinkWork;
 import io.freshet.staging.shard.Shard;
 import io.freshet.staging.shard.ShardFormat;
 import io.freshet.staging.shard.SplitState;
-import io.freshet.staging.tick.Cadence;
 import io.freshet.staging.tick.CommitTick;
 import io.freshet.staging.wire.Lineage;
 import io.freshet.staging.wire.LogEntry;
@@ -115,7 +114,7 @@ public final class ShardLeader {
                     / Math.max(1, shardsLedHere.getAsInt()));
     this.unread = new UnreadWrites(shard, laneBytes);
     this.electedAtNanos = env.loop().nanoTime();
-    this.commitTick = new CommitTick(() -> Cadence.of(env.workers()), electedAtNanos);
+    this.commitTick = new CommitTick(env);
     this.rightOfWay = new RightOfWay(electedAtNanos);
     this.backlog =
         new Backlog(Limits.of(env, requireNonNull(cluster.map()), number), electedAtNanos);

@@ -1,13 +1,14 @@
 package io.freshet.staging.tick;
 
+import io.freshet.runtime.Environment;
 import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
-import java.util.function.Supplier;
 
 /**
  * Says when a shard's next entry is due. A round of commit, generation and release costs about the
  * same whatever it carries, so a busy shard makes one in each tick of its {@link Cadence}. Ticks
- * are multiples of the node's clock, so its shards share their fsyncs and messages.
+ * are multiples of the time of day. So a node's shards share their fsyncs and messages, and a batch
+ * that spans many shards waits for one tick, and not for the latest of many.
  *
  * <p>Waiting must gather something. A shard that has been idle does not wait. Nor does one whose
  * waits end in silence, since its writes are then few, or their senders wait for the answers.
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
  */
 public final class CommitTick {
   private static final long AT_ONCE = 1;
+  private static final long NANOS_A_MILLI = 1_000_000;
   private static final Duration HUB_MEMORY = Duration.ofMillis(160);
   private static final int FEW_SHARDS = 4;
 
@@ -31,7 +33,7 @@ public final class CommitTick {
   private static final int FREE_ENTRIES_OF_AN_IDLE_SHARD = 16;
   private static final int MOST_FREE_ENTRIES = 256;
 
-  private final Supplier<Cadence> cadence;
+  private final Environment env;
 
   /** How many entries may still go without waiting. */
   private long freeEntries = FREE_ENTRIES_OF_AN_IDLE_SHARD;
@@ -39,6 +41,7 @@ public final class CommitTick {
   /** The first silence may be chance, so it frees none. */
   private int freeAfterSilence;
 
+  private long wallAheadNanos;
   private long proposedAtNanos;
   private long urgentAtNanos;
   private long gatheredAtNanos;
@@ -54,8 +57,9 @@ public final class CommitTick {
   private boolean waits;
   private long waitsSinceNanos;
 
-  public CommitTick(Supplier<Cadence> cadence, long nowNanos) {
-    this.cadence = cadence;
+  public CommitTick(Environment env) {
+    this.env = env;
+    long nowNanos = env.loop().nanoTime();
     this.proposedAtNanos = nowNanos;
     this.urgentAtNanos = nowNanos;
     this.gatheredAtNanos = nowNanos - HUB_MEMORY.toNanos();
@@ -139,7 +143,17 @@ public final class CommitTick {
   }
 
   private long tickNanos() {
-    return cadence.get().tick().toNanos();
+    return Cadence.of(env.workers()).tick().toNanos();
+  }
+
+  /** The time of day sets only the ticks' phase, so a wrong clock costs at most one tick. */
+  private long untilNext(long step, long nowNanos) {
+    long ahead = env.loop().wallMillis() * NANOS_A_MILLI - nowNanos;
+    // A phase that followed the rounding to milliseconds would let one tick come twice.
+    if (Math.abs(ahead - wallAheadNanos) > 2 * NANOS_A_MILLI) {
+      wallAheadNanos = ahead;
+    }
+    return Math.floorMod(-(nowNanos + wallAheadNanos), step);
   }
 
   private boolean followsHub(long nowNanos) {
@@ -159,7 +173,7 @@ public final class CommitTick {
     }
     // The hub's next requests will take it along, even if they come half a tick late.
     boolean ridesWithHub = followsHub && step == tickNanos();
-    long due = nowNanos + (ridesWithHub ? 3 * step / 2 : Math.floorMod(-nowNanos, step));
+    long due = nowNanos + (ridesWithHub ? 3 * step / 2 : untilNext(step, nowNanos));
     if (!isDueSet || due - dueNanos < 0) {
       isDueSet = true;
       dueNanos = due;
