@@ -48,8 +48,6 @@ final class ColumnFiles {
 
   private static final int LEAST_PAGES_PER_FILE = 16;
 
-  private static final int PAGES_PER_NEW_ONE_IN_A_LOAD = 100;
-
   /**
    * @param pages the first of those in the file, in its order. Later files have the others
    */
@@ -110,11 +108,6 @@ final class ColumnFiles {
   /** Whether the next checkpoint can leave most pages as they were saved. */
   boolean savesOnlyChanges() {
     return columns.pagesWorthSavingAgain() < savedPages / 2;
-  }
-
-  /** Whether many items have come since the last checkpoint. */
-  boolean isGrowing() {
-    return columns.pages() - savedPages > savedPages / PAGES_PER_NEW_ONE_IN_A_LOAD;
   }
 
   /** Describes the columns as they are. */

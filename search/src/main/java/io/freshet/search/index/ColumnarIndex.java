@@ -71,6 +71,7 @@ final class ColumnarIndex implements ShardIndex {
   private static final Duration BETWEEN_UPKEEP = Duration.ofMillis(200);
 
   private static final Duration BETWEEN_MEASURES = Duration.ofSeconds(5);
+  private static final int NEW_ITEMS_A_MEASURE_IN_A_LOAD = 2500;
 
   /** For so long after a search, ranking's files are kept in the page cache. */
   private static final Duration KEPT_FOR = Duration.ofSeconds(20);
@@ -122,6 +123,8 @@ final class ColumnarIndex implements ShardIndex {
 
   private long upkeepNanos;
   private long measuredAt;
+  private int itemsWhenMeasured;
+  private boolean isLoading;
   private long keptUntil;
   private long bytesSinceUpkeep;
 
@@ -289,6 +292,8 @@ final class ColumnarIndex implements ShardIndex {
     upkeep();
     if (upkeepNanos - measuredAt >= BETWEEN_MEASURES.toNanos()) {
       measuredAt = upkeepNanos;
+      isLoading = columns.items() - itemsWhenMeasured >= NEW_ITEMS_A_MEASURE_IN_A_LOAD;
+      itemsWhenMeasured = columns.items();
       node.bytesByField.put(folder, fields.bytesByField());
     }
     keepCachedIfSearched();
@@ -372,7 +377,7 @@ final class ColumnarIndex implements ShardIndex {
     }
     if (changesSinceCheckpoint > CHANGES_THAT_ARE_DUE
         && waited >= GAP_OF_WHOLE_CHECKPOINTS.toNanos()
-        && !columnFiles.isGrowing()) {
+        && !isLoading) {
       return true;
     }
     return changesSinceCheckpoint > columns.items() / ITEMS_PER_CHANGE_THAT_IS_DUE

@@ -1,5 +1,6 @@
 package io.freshet.server.warm;
 
+import io.freshet.control.ClusterMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.io.Closer;
@@ -40,17 +41,37 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A throwaway cluster of three small nodes inside this process. It runs the code of a real one,
+ * A throwaway cluster of three or four small nodes inside this process. It runs the code of a real one,
  * down to the sockets and the disk, and shares nothing else with it. It has the real groups, with a
  * {@link StandIn} for their services. It listens only on loopback, under the node's credentials if
  * there are any.
  */
 final class Understudy implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
-  private static final int NODES = 3;
+  private static final int STAGING_COPIES = 3;
 
-  /** No node then holds every shard, so a search goes to several. */
-  private static final int SEARCH_COPIES = 2;
+  /** It has a shard for each node. No node holds every shard, so a search goes to several. */
+  enum Shape {
+    SMALL(3, 2),
+
+    /** The least in which searches and writes pass through hubs, as they do in a fleet. */
+    FLEET(4, 1);
+
+    private final int nodes;
+    private final int searchCopies;
+
+    Shape(int nodes, int searchCopies) {
+      this.nodes = nodes;
+      this.searchCopies = searchCopies;
+    }
+
+    /** The one that runs the code which this cluster does. */
+    static Shape like(@Nullable ClusterMap real) {
+      return real != null && Math.min(real.shards().size(), real.nodes().size()) >= FLEET.nodes
+          ? FLEET
+          : SMALL;
+    }
+  }
 
   /** Each of its nodes sizes its caches and queues as if it had this part of the heap. */
   private static final int HEAP_DIVISOR = 32;
@@ -68,10 +89,16 @@ final class Understudy implements Closeable {
 
   static Understudy start(Path folder, Configuration real, @Nullable NodeCredentials credentials)
       throws IOException {
+    return start(folder, real, credentials, Shape.SMALL);
+  }
+
+  static Understudy start(
+      Path folder, Configuration real, @Nullable NodeCredentials credentials, Shape shape)
+      throws IOException {
     Understudy understudy = new Understudy();
     Offstage.enter();
     try {
-      understudy.startNodes(folder, understudy.services.replaceSources(real), credentials);
+      understudy.startNodes(folder, understudy.services.replaceSources(real), credentials, shape);
       return understudy;
     } catch (IOException | RuntimeException failure) {
       understudy.close();
@@ -112,28 +139,28 @@ final class Understudy implements Closeable {
   }
 
   private void startNodes(
-      Path folder, Configuration configuration, @Nullable NodeCredentials credentials)
+      Path folder, Configuration configuration, @Nullable NodeCredentials credentials, Shape shape)
       throws IOException {
     parts.register(() -> remove(folder));
     // All listen before any speaks, so that none can reach another program's port.
     List<Environment> environments = new ArrayList<>();
     PeerTls tls = credentials == null ? null : credentials.peerTls();
-    for (int node = 0; node < NODES; node++) {
+    for (int node = 0; node < shape.nodes; node++) {
       environments.add(startRuntime(folder.resolve("node-" + node), tls));
     }
-    List<NodeId> seeds = environments.stream().map(Environment::self).toList();
+    List<NodeId> seeds = environments.stream().map(Environment::self).limit(STAGING_COPIES).toList();
     NodeSettings settings = new NodeSettings(EnumSet.allOf(Role.class), "", "", seeds);
     ClusterSettings cluster =
-        ClusterSettings.of(NODES)
-            .withShards(NODES)
-            .withCopies(NODES, SEARCH_COPIES)
+        ClusterSettings.of(shape.nodes)
+            .withShards(shape.nodes)
+            .withCopies(STAGING_COPIES, shape.searchCopies)
             .withConfiguration(configuration);
     List<Node> nodes = new ArrayList<>();
     List<ShardIndexes> indexes = environments.stream().map(ShardIndexes::new).toList();
     indexes.forEach(each -> parts.register(each::close));
     parts.register(() ->
         await(Futures.all(nodes.stream().map(node -> node.stop().thenApply(_ -> true)).toList())));
-    for (int i = 0; i < NODES; i++) {
+    for (int i = 0; i < shape.nodes; i++) {
       Environment env = environments.get(i);
       ShardIndexes own = indexes.get(i);
       Node node =

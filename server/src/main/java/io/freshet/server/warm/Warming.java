@@ -65,6 +65,8 @@ public final class Warming implements WarmUp, AutoCloseable {
   private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
 
   private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofMinutes(2);
+
+  /** A fleet takes the longer time all the same, since each search waits for its coldest node. */
   private static final Duration LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE = Duration.ofSeconds(20);
 
   /**
@@ -287,7 +289,7 @@ public final class Warming implements WarmUp, AutoCloseable {
     Thread first = rehearsal;
     if (first == null || !first.isAlive()) {
       Duration longest =
-          plan.hasCache() ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE : LONGEST_BESIDE_A_LOAD;
+          plan.hasCache() && Understudy.Shape.like(backend.view().map()) == Understudy.Shape.SMALL ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE : LONGEST_BESIDE_A_LOAD;
       long end = System.nanoTime() + longest.toNanos();
       var _ =
           startRehearsal(() ->

@@ -30,12 +30,15 @@ import picocli.CommandLine.Spec;
             + " takes about two minutes.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class TrainCommand implements Subcommand {
-  private static final int NODES = 3;
+
+  /** With a shard for each, searches and writes pass through hubs, as they do in a fleet. */
+  private static final int NODES = 4;
+
   private static final String WORKLOAD = "--seed=1 --items=120000 --no-lookups --rehearsal=0 ";
 
   /** Light enough to leave the optimising compiler time, since the cache notes what it compiled. */
   private static final String TRAFFIC =
-      "--resume=0 --rate=1500 --bulk-rate=1000 --queries=900 --warm-up=0 --seconds=45 --verify=100";
+      "--resume=0 --rate=1500 --bulk-rate=1000 --queries=900 --warm-up=0 --seconds=40 --verify=100";
 
   @Spec private CommandSpec spec;
 
@@ -66,12 +69,15 @@ public final class TrainCommand implements Subcommand {
       // The nodes that are not recorded leave the cores to the one that is.
       Files.writeString(dir.resolve("AOT-" + node), "-XX:TieredStopAtLevel=1");
     }
+    Files.writeString(dir.resolve("flags"), "--rehearse=0");
     progress("loading items");
     try (LocalCluster cluster = builder(dir, classPath).start()) {
       bench(cluster, "--configure --load-only");
       Files.writeString(
           dir.resolve("AOT-0"),
           "-XX:AOTMode=record \"-XX:AOTConfiguration=%s\"".formatted(recording));
+      // The rehearsal runs a hub's code too, whether or not this node is one.
+      Files.writeString(dir.resolve("flags"), "--rehearse=25");
       progress("recording a restart, and traffic");
       cluster.restart(0);
       cluster.awaitServing();
@@ -89,7 +95,7 @@ public final class TrainCommand implements Subcommand {
         .nodes(NODES)
         .classPath(classPath)
         .jvmOptions("@" + dir.resolve("AOT-{node}"))
-        .nodeFlags("--shards=2", "--search-copies=2", "--rehearse=5");
+        .nodeFlags("--shards=" + NODES, "--search-copies=1", "@" + dir.resolve("flags"));
   }
 
   /** Its checks of time may fail on a slow machine, which does the recording no harm. */
