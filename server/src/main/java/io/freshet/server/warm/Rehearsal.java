@@ -92,7 +92,12 @@ final class Rehearsal {
   /** Returns when the code is warm, or when told to. */
   Tally run(Path folder, @Nullable NodeCredentials credentials, BooleanSupplier mustEnd)
       throws IOException, InterruptedException {
-    try (Understudy understudy = Understudy.start(folder, sample.configuration(), credentials, Understudy.Shape.like(real.view().map()));
+    try (Understudy understudy =
+            Understudy.start(
+                folder,
+                sample.configuration(),
+                credentials,
+                Understudy.Shape.like(real.view().map()));
         StageDoor door = new StageDoor(understudy.gateway(), credentials, REQUEST_TIMEOUT);
         ExecutorService actors = newActors()) {
       try {

@@ -1,11 +1,11 @@
 package io.freshet.server.warm;
 
-import io.freshet.control.ClusterMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
 import io.freshet.control.Role;
@@ -41,10 +41,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A throwaway cluster of three or four small nodes inside this process. It runs the code of a real one,
- * down to the sockets and the disk, and shares nothing else with it. It has the real groups, with a
- * {@link StandIn} for their services. It listens only on loopback, under the node's credentials if
- * there are any.
+ * A throwaway cluster of three or four small nodes inside this process. It runs the code of a real
+ * one, down to the sockets and the disk, and shares nothing else with it. It has the real groups,
+ * with a {@link StandIn} for their services. It listens only on loopback, under the node's
+ * credentials if there are any.
  */
 final class Understudy implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Understudy.class);
@@ -148,7 +148,8 @@ final class Understudy implements Closeable {
     for (int node = 0; node < shape.nodes; node++) {
       environments.add(startRuntime(folder.resolve("node-" + node), tls));
     }
-    List<NodeId> seeds = environments.stream().map(Environment::self).limit(STAGING_COPIES).toList();
+    List<NodeId> seeds =
+        environments.stream().map(Environment::self).limit(STAGING_COPIES).toList();
     NodeSettings settings = new NodeSettings(EnumSet.allOf(Role.class), "", "", seeds);
     ClusterSettings cluster =
         ClusterSettings.of(shape.nodes)

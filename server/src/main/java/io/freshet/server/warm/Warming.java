@@ -289,7 +289,9 @@ public final class Warming implements WarmUp, AutoCloseable {
     Thread first = rehearsal;
     if (first == null || !first.isAlive()) {
       Duration longest =
-          plan.hasCache() && Understudy.Shape.like(backend.view().map()) == Understudy.Shape.SMALL ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE : LONGEST_BESIDE_A_LOAD;
+          plan.hasCache() && Understudy.Shape.like(backend.view().map()) == Understudy.Shape.SMALL
+              ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE
+              : LONGEST_BESIDE_A_LOAD;
       long end = System.nanoTime() + longest.toNanos();
       var _ =
           startRehearsal(() ->

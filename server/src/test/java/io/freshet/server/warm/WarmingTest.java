@@ -104,7 +104,8 @@ class WarmingTest {
             backend.staging().scan(0, 0, null, 100).get().items().stream()
                 .map(Staging.Item::row)
                 .toList());
-    try (Understudy stage = Understudy.start(folder.resolve("stage"), CONFIGURATION, null, Understudy.Shape.FLEET);
+    try (Understudy stage =
+            Understudy.start(folder.resolve("stage"), CONFIGURATION, null, Understudy.Shape.FLEET);
         StageDoor door = new StageDoor(stage.gateway(), null, PATIENCE)) {
       awaitServing(stage.gateway());
       assertThat(stage.gateway().configuration().yaml()).doesNotContain("real.example");

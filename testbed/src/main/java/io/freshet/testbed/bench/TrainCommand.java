@@ -34,6 +34,9 @@ public final class TrainCommand implements Subcommand {
   /** With a shard for each, searches and writes pass through hubs, as they do in a fleet. */
   private static final int NODES = 4;
 
+  /** The rehearsal runs a hub's code too, whether or not the recorded node is one. */
+  private static final int REHEARSAL_SECONDS = 25;
+
   private static final String WORKLOAD = "--seed=1 --items=120000 --no-lookups --rehearsal=0 ";
 
   /** Light enough to leave the optimising compiler time, since the cache notes what it compiled. */
@@ -69,18 +72,16 @@ public final class TrainCommand implements Subcommand {
       // The nodes that are not recorded leave the cores to the one that is.
       Files.writeString(dir.resolve("AOT-" + node), "-XX:TieredStopAtLevel=1");
     }
-    Files.writeString(dir.resolve("flags"), "--rehearse=0");
     progress("loading items");
-    try (LocalCluster cluster = builder(dir, classPath).start()) {
+    try (LocalCluster cluster = start(dir, classPath, 0)) {
       bench(cluster, "--configure --load-only");
-      Files.writeString(
-          dir.resolve("AOT-0"),
-          "-XX:AOTMode=record \"-XX:AOTConfiguration=%s\"".formatted(recording));
-      // The rehearsal runs a hub's code too, whether or not this node is one.
-      Files.writeString(dir.resolve("flags"), "--rehearse=25");
-      progress("recording a restart, and traffic");
-      cluster.restart(0);
-      cluster.awaitServing();
+      cluster.stop();
+    }
+    Files.writeString(
+        dir.resolve("AOT-0"),
+        "-XX:AOTMode=record \"-XX:AOTConfiguration=%s\"".formatted(recording));
+    progress("recording a restart, and traffic");
+    try (LocalCluster cluster = start(dir, classPath, REHEARSAL_SECONDS)) {
       bench(cluster, TRAFFIC);
       // The JVM writes its recording as it exits.
       if (!cluster.stopOne(0) || !Files.exists(recording)) {
@@ -90,12 +91,18 @@ public final class TrainCommand implements Subcommand {
     return recording;
   }
 
-  private static LocalClusterBuilder builder(Path dir, String classPath) {
-    return LocalCluster.builder(dir.resolve("cluster"))
-        .nodes(NODES)
-        .classPath(classPath)
-        .jvmOptions("@" + dir.resolve("AOT-{node}"))
-        .nodeFlags("--shards=" + NODES, "--search-copies=1", "@" + dir.resolve("flags"));
+  private static LocalCluster start(Path dir, String classPath, int firstRehearses)
+      throws IOException {
+    LocalClusterBuilder builder =
+        LocalCluster.builder(dir.resolve("cluster"))
+            .nodes(NODES)
+            .classPath(classPath)
+            .jvmOptions("@" + dir.resolve("AOT-{node}"))
+            .nodeFlags("--shards=" + NODES, "--search-copies=1");
+    for (int node = 0; node < NODES; node++) {
+      builder.flagsOf(node, "--rehearse=" + (node == 0 ? firstRehearses : 0));
+    }
+    return builder.start();
   }
 
   /** Its checks of time may fail on a slow machine, which does the recording no harm. */
