@@ -8,6 +8,7 @@ import io.freshet.search.IndexView;
 import io.freshet.search.Views;
 import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.StepTimes.Step;
+import io.freshet.search.query.route.Lateness;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;

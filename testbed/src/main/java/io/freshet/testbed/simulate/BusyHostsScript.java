@@ -2,7 +2,6 @@ package io.freshet.testbed.simulate;
 
 import io.freshet.simulation.World;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /** Times a fleet's searches at their full rate, on {@link Hosts} like those of a real fleet. */
@@ -25,8 +24,8 @@ final class BusyHostsScript {
   private final Simulation simulation;
   private final World world;
   private final Cluster cluster;
-  final SearchFigures figures;
-  final Hosts hosts;
+  private final SearchFigures figures;
+  private final Hosts hosts;
   private final Sources sources;
 
   /** Starts the cluster and its changes, and a few searches. */
@@ -50,10 +49,9 @@ final class BusyHostsScript {
   }
 
   void play() {
-    for (double rate : List.of(SEARCHES, 2 * SEARCHES)) {
-      warmUpAt(rate);
-      figures.watchFor(SECONDS);
-    }
+    int failed = timeAt(SEARCHES).failed();
+    simulation.referee.require(failed == 0, Check.SEARCHES_GO_ON, "%d searches failed", failed);
+    timeAt(2 * SEARCHES);
     hosts.endStalls();
     sources.stop();
     simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);
@@ -62,10 +60,11 @@ final class BusyHostsScript {
     simulation.traffic.start();
   }
 
-  void warmUpAt(double rate) {
+  SearchFigures.Period timeAt(double rate) {
     simulation.referee.tell("%.0f searches a second are offered".formatted(rate));
     simulation.viewers.searchAt(rate);
     world.runFor(WARM_UP);
+    return figures.watchFor(SECONDS);
   }
 
   /** Gives every shard items that searches find. */

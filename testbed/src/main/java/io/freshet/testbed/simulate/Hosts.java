@@ -5,11 +5,9 @@ import io.freshet.simulation.Costs;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The hosts of a real fleet, as journal/where-the-time-goes.md measured them. Each stalls its
@@ -35,7 +33,6 @@ final class Hosts {
       Conditions.HEALTHY.withDelay(Duration.ofNanos(900_000), Duration.ofNanos(600_000));
 
   private final World world;
-  private final Set<SimulatedNode> frozen = new HashSet<>();
   private final Map<SimulatedNode, Double> shares = new LinkedHashMap<>();
   private boolean stalling = true;
 
@@ -58,16 +55,6 @@ final class Hosts {
     shares.forEach(this::stallNowAndThen);
   }
 
-  void freeze(List<SimulatedNode> machines) {
-    frozen.addAll(machines);
-    machines.forEach(SimulatedNode::pause);
-  }
-
-  void wake(List<SimulatedNode> machines) {
-    machines.forEach(frozen::remove);
-    machines.forEach(SimulatedNode::resume);
-  }
-
   void endStalls() {
     stalling = false;
   }
@@ -85,9 +72,7 @@ final class Hosts {
   }
 
   private void endStall(SimulatedNode machine, double share) {
-    if (!frozen.contains(machine)) {
-      machine.resume();
-    }
+    machine.resume();
     stallNowAndThen(machine, share);
   }
 

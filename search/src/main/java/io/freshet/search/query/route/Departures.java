@@ -58,6 +58,10 @@ final class Departures {
     return margin + Math.floorMod(times.getDepartureNanos() - arrival, times.getPeriodNanos());
   }
 
+  long latenessNanos() {
+    return 1000L * times.getLatenessMicros();
+  }
+
   /** How long the hub's batches take; 0 if that is not known. */
   long runNanos() {
     return times.getRunNanos();

@@ -3,6 +3,7 @@ package io.freshet.search.query.route;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
@@ -31,8 +32,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gateway's way to its hub: one of the few gateways that run the wide searches of them all.
- * Alone, each would have too few at a time to batch their calls.
+ * A gateway's way to its hub: one of the gateways that take turns to run the wide searches of them
+ * all. Alone, each would have too few at a time to batch their calls.
  *
  * <p>A hub holds no state. What one fails to answer goes to another, which has its connections and
  * its compiled code. Only then does the gateway run it itself, if its {@link Spares} pay for all
@@ -46,18 +47,6 @@ public final class Hub {
 
   /** After so many a search waits for its hub's next turn, however far off that is. */
   private static final int MOST_MISSES = 2;
-
-  /**
-   * A hub whose batches take up to so many times the median keeps its turn. The next one would get
-   * a double batch, and be slow in its turn.
-   */
-  private static final double ORDINARY_SPREAD = 1.5;
-
-  /**
-   * So much passes a slow hub's searches to the next hub, and no further. When a fault slows all
-   * hubs, one whose last report was good would otherwise get the searches of many.
-   */
-  private static final long MOST_HANDICAP_NANOS = Timetable.SLOT_NANOS * 3 / 2;
 
   /** A hedge repeats a whole search. At this price a gateway can afford about one a second. */
   private static final int CALLS_OF_A_HEDGE = 10;
@@ -259,17 +248,12 @@ public final class Hub {
     if (known.isEmpty()) {
       return hubs.getFirst();
     }
-    long[] runs =
-        known.stream().mapToLong(hub -> link(hub).departures().runNanos()).sorted().toArray();
-    long usual = (long) (ORDINARY_SPREAD * runs[runs.length / 2]);
+    Handicaps handicaps = new Handicaps(Lists.transform(known, hub -> link(hub).departures()));
     return Collections.min(
         known,
         Comparator.comparingLong(hub -> {
           Departures departures = link(hub).departures();
-          return departures.waitNanos(now)
-              + (usual == 0
-                  ? 0
-                  : Math.clamp(departures.runNanos() - usual, 0, MOST_HANDICAP_NANOS));
+          return departures.waitNanos(now) + handicaps.nanosOf(departures);
         }));
   }
 

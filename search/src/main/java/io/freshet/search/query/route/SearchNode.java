@@ -39,7 +39,7 @@ final class SearchNode {
   private static final double HALF_LIFE_WHILE_COLD_NANOS = 4e7;
 
   /** The mean hides that a few calls meet a whole stall, and a search waits for just those. */
-  private static final double WEIGHT_OF_LATENESS = 10;
+  private static final double WEIGHT_OF_LATENESS = 6;
 
   /** Puts a node that may not even be connected behind the usual ones. */
   private static final double UNTOLD_LATENESS_NANOS = 1e6;

@@ -33,6 +33,7 @@ public final class Timetable {
   private static final double LEAST_RATE_TO_JUDGE = 20;
 
   private final Loop loop;
+  private final Lateness lateness;
   private final RecentRate runs = new RecentRate(MEMORY);
   private final RecentRate runNanos = new RecentRate(MEMORY);
   private int seat = -1;
@@ -41,6 +42,7 @@ public final class Timetable {
 
   Timetable(Loop loop) {
     this.loop = loop;
+    this.lateness = new Lateness(loop);
   }
 
   /**
@@ -77,6 +79,7 @@ public final class Timetable {
     double rate = runs.perSecond(now);
     return HubTimes.newBuilder()
         .setArrivedNanos(now)
+        .setLatenessMicros(lateness.micros())
         .setDepartureNanos(now + nanosUntilTurn(leastPeriodNanos))
         .setPeriodNanos(periodNanos(leastPeriodNanos))
         .setRunNanos(rate < LEAST_RATE_TO_JUDGE ? 0 : (long) (runNanos.perSecond(now) / rate))

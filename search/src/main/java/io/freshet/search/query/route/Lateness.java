@@ -1,4 +1,4 @@
-package io.freshet.search.query;
+package io.freshet.search.query.route;
 
 import io.freshet.runtime.Loop;
 import io.freshet.search.query.admission.RecentRate;
@@ -10,7 +10,7 @@ import java.time.Duration;
  * caller would need hundreds of calls to learn as much, since most calls to a bad machine are quick
  * too. On the loop only.
  */
-final class Lateness {
+public final class Lateness {
   private static final Duration PERIOD = Duration.ofMillis(20);
   private static final Duration MEMORY = Duration.ofSeconds(8);
 
@@ -27,11 +27,11 @@ final class Lateness {
   private long askedNanos;
   private int micros;
 
-  Lateness(Loop loop) {
+  public Lateness(Loop loop) {
     this.loop = loop;
   }
 
-  int micros() {
+  public int micros() {
     askedNanos = loop.nanoTime();
     if (!isMeasuring) {
       isMeasuring = true;
