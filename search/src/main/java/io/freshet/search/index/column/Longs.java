@@ -56,7 +56,7 @@ public final class Longs {
   }
 
   /** Sets the array's first so many elements. */
-  static void write(long array, long[] from, int count) {
+  public static void write(long array, long[] from, int count) {
     MemorySegment.copy(from, 0, first(array, count), JAVA_LONG_UNALIGNED, 0, count);
   }
 

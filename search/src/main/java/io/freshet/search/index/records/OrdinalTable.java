@@ -2,8 +2,11 @@ package io.freshet.search.index.records;
 
 import static com.google.common.base.Verify.verify;
 
+import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.ItemMemory;
 import io.freshet.search.index.column.Longs;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +64,11 @@ final class OrdinalTable {
   }
 
   private static int start(long table, int hash) {
-    return (int) ((Integer.toUnsignedLong(hash * SPREAD) * Longs.length(table)) >>> Integer.SIZE);
+    return startIn(Longs.length(table), hash);
+  }
+
+  private static int startIn(int length, int hash) {
+    return (int) ((Integer.toUnsignedLong(hash * SPREAD) * length) >>> Integer.SIZE);
   }
 
   private static int after(long table, int at) {
@@ -89,11 +96,50 @@ final class OrdinalTable {
     }
   }
 
-  /** Sizes an empty table, so that adding so many items copies nothing. */
-  void expect(int items) {
-    for (int part = 0; part < PARTS && items >= PARTS; part++) {
-      parts.set(part, memory.allocate(items / PARTS * 7 / 4 + LEAST_SLOTS));
+  /**
+   * Fills an empty table. It sorts the items by part first, and then makes each part within the
+   * processor's cache, since adding them one by one would miss that each time.
+   *
+   * @param hashes by ordinal
+   */
+  void fill(Column hashes, BitSet leftOut) {
+    hashes.forEachStretch((first, values, count) -> {
+      for (int i = 0; i < count; i++) {
+        sizes[partOf((int) values[i])] += leftOut.get(first + i) ? 0 : 1;
+      }
+    });
+    long[][] slots = new long[PARTS][];
+    Arrays.setAll(slots, part -> new long[sizes[part]]);
+    hashes.forEachStretch((first, values, count) -> {
+      for (int i = 0; i < count; i++) {
+        int part = partOf((int) values[i]);
+        if (!leftOut.get(first + i)) {
+          slots[part][used[part]++] = slotOf((int) values[i], first + i);
+        }
+      }
+    });
+    for (int part = 0; part < PARTS; part++) {
+      parts.set(part, sizes[part] == 0 ? Longs.EMPTY : partWith(slots[part]));
     }
+  }
+
+  private long partWith(long[] slots) {
+    long[] table = new long[lengthFor(slots.length)];
+    for (long slot : slots) {
+      int at = startIn(table.length, (int) (slot >>> 32));
+      while (table[at] != 0) {
+        at = at + 1 == table.length ? 0 : at + 1;
+      }
+      table[at] = slot;
+    }
+    long part = memory.allocate(table.length);
+    Longs.write(part, table, table.length);
+    return part;
+  }
+
+  /** Such a part is at most four sevenths full. */
+  private static int lengthFor(int size) {
+    return size * 7 / 4 + LEAST_SLOTS;
   }
 
   void add(int hash, int ordinal) {
@@ -123,10 +169,9 @@ final class OrdinalTable {
     return ((long) hash << 32) | (ordinal + 1);
   }
 
-  /** Makes a part that is at most four sevenths full. */
   private void rebuild(int part) {
     long old = parts.get(part);
-    long rebuilt = memory.allocate(sizes[part] * 7 / 4 + LEAST_SLOTS);
+    long rebuilt = memory.allocate(lengthFor(sizes[part]));
     for (int at = 0; at < Longs.length(old); at++) {
       long slot = Longs.get(old, at);
       if (slot != 0 && slot != REMOVED) {

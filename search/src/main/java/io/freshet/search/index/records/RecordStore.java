@@ -160,33 +160,13 @@ public final class RecordStore implements Closeable {
       words.vocabulary().open(saved);
     }
     int items = space.columns().items();
-    ordinals.expect(items);
     if (items > 0) {
       notes.makeRoomFor(items - 1);
     }
     BitSet vacant = packed.lacking(ONLY_SLOT);
     vacant.stream().forEach(vacancies::leave);
-    hashes.forEachStretch((first, values, count) -> {
-      for (int from = 0; from < count; from += LISTED_AT_ONCE) {
-        list(first, values, from, Math.min(count, from + LISTED_AT_ONCE), vacant);
-      }
-    });
+    ordinals.fill(hashes, vacant);
     vacancies.freeBefore(Long.MAX_VALUE, ordinal -> hashes.set(ordinal, 0));
-  }
-
-  /** Adds the items in [from, to) of a stretch to the table of ordinals. */
-  private void list(int first, long[] ofStretch, int from, int to, BitSet vacant) {
-    // In a loop of its own, so that the cache misses overlap.
-    long sum = 0;
-    for (int i = from; i < to; i++) {
-      sum += ordinals.touch((int) ofStretch[i]);
-    }
-    touched = sum;
-    for (int i = from; i < to; i++) {
-      if (!vacant.get(first + i)) {
-        ordinals.add((int) ofStretch[i], first + i);
-      }
-    }
   }
 
   /** Each item's {@link ItemId#hash}, unsigned. */
