@@ -1,5 +1,7 @@
 package io.freshet.control;
 
+import io.freshet.control.wire.ShardReport;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,6 +97,25 @@ class CollectionsTest {
   }
 
   @Test
+void collectionIsSplitWhenItsShardIsFullAndNotBecauseThereAreMachines() {
+cluster = TestCluster.unstarted(1, 12, ClusterSettings.of(12));
+IntStream.range(0, 12).forEach(cluster::add);
+cluster.settle();
+create("channels");
+cluster.settle();
+String leader = of("channels").view().map().placement(0).staging().getFirst().address();
+ShardReport.Builder report = ShardReport.newBuilder().setSequenceBound(1024).setSplittable(true);
+
+cluster.shardsOfCollections.get(leader, "channels").report(0, report.build());
+cluster.settle();
+assertThat(of("channels").view().map().placements()).hasSize(1);
+
+cluster.shardsOfCollections.get(leader, "channels").report(0, report.setOversized(true).build());
+cluster.world.runFor(Duration.ofSeconds(2));
+assertThat(of("channels").view().map().placements()).hasSize(2);
+}
+
+@Test
   void drainWaitsForEveryCollection() {
     cluster = TestCluster.of(1, 4);
     create("channels");

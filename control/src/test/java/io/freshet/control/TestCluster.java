@@ -51,7 +51,9 @@ final class TestCluster {
   /** By node and name, the latest of each collection other than {@code default}. */
   final Table<String, String, Control> collections = HashBasedTable.create();
 
-  boolean networked;
+  final Table<String, String, ShardReplicas<Tally, Long>> shardsOfCollections = HashBasedTable.create();
+
+boolean networked;
 
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
@@ -119,9 +121,9 @@ final class TestCluster {
     nodes.put(name, new Node(node, control, shards));
     reportSearchReplicas(control, env);
     control.startCollectionsBy(other -> {
-      other
-          .hostShards((_, store) -> new Tally(store))
-          .describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
+      ShardReplicas<Tally, Long> its = other.hostShards((_, store) -> new Tally(store));
+its.describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
+shardsOfCollections.put(name, other.collection().name(), its);
       reportSearchReplicas(other, env);
       collections.put(name, other.collection().name(), other);
     });

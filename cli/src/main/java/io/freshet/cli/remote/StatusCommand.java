@@ -45,10 +45,10 @@ public final class StatusCommand extends RemoteCommand {
 
   private void describe(JsonNode status) {
     say(
-        "%s: %s items, %d nodes, %d shards, configuration %d"
+        "%s: %s items%s, %d nodes, %d shards, configuration %d"
             .formatted(
                 status.path("healthy").asBoolean() ? "Healthy" : "Not healthy",
-                figure(status, status.path("items"), "%,d"),
+                figure(status, status.path("items"), "%,d"), status.has("collections") ? " in default" : "",
                 status.path("nodes").size(),
                 status.path("shards").size(),
                 status.path("configuration").asLong()));
