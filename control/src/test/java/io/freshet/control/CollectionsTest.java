@@ -1,7 +1,5 @@
 package io.freshet.control;
 
-import io.freshet.control.wire.ShardReport;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.freshet.control.node.ShardHost;
+import io.freshet.control.wire.ShardReport;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.level.Release;
@@ -97,25 +96,29 @@ class CollectionsTest {
   }
 
   @Test
-void collectionIsSplitWhenItsShardIsFullAndNotBecauseThereAreMachines() {
-cluster = TestCluster.unstarted(1, 12, ClusterSettings.of(12));
-IntStream.range(0, 12).forEach(cluster::add);
-cluster.settle();
-create("channels");
-cluster.settle();
-String leader = of("channels").view().map().placement(0).staging().getFirst().address();
-ShardReport.Builder report = ShardReport.newBuilder().setSequenceBound(1024).setSplittable(true);
+  void collectionIsSplitWhenItsShardIsFullAndNotBecauseThereAreMachines() {
+    cluster = TestCluster.unstarted(1, 12, ClusterSettings.of(12));
+    IntStream.range(0, 12).forEach(cluster::add);
+    cluster.settle();
+    create("channels");
+    cluster.settle();
+    String leader = of("channels").view().map().placement(0).staging().getFirst().address();
+    ShardReport.Builder report =
+        ShardReport.newBuilder().setSequenceBound(1024).setSplittable(true);
 
-cluster.shardsOfCollections.get(leader, "channels").report(0, report.build());
-cluster.settle();
-assertThat(of("channels").view().map().placements()).hasSize(1);
+    cluster.shardsOfCollections.get(leader, "channels").report(0, report.build());
+    cluster.settle();
+    assertThat(of("channels").view().map().placements()).hasSize(1);
 
-cluster.shardsOfCollections.get(leader, "channels").report(0, report.setOversized(true).build());
-cluster.world.runFor(Duration.ofSeconds(2));
-assertThat(of("channels").view().map().placements()).hasSize(2);
-}
+    cluster
+        .shardsOfCollections
+        .get(leader, "channels")
+        .report(0, report.setOversized(true).build());
+    cluster.world.runFor(Duration.ofSeconds(2));
+    assertThat(of("channels").view().map().placements()).hasSize(2);
+  }
 
-@Test
+  @Test
   void drainWaitsForEveryCollection() {
     cluster = TestCluster.of(1, 4);
     create("channels");

@@ -51,9 +51,10 @@ final class TestCluster {
   /** By node and name, the latest of each collection other than {@code default}. */
   final Table<String, String, Control> collections = HashBasedTable.create();
 
-  final Table<String, String, ShardReplicas<Tally, Long>> shardsOfCollections = HashBasedTable.create();
+  final Table<String, String, ShardReplicas<Tally, Long>> shardsOfCollections =
+      HashBasedTable.create();
 
-boolean networked;
+  boolean networked;
 
   private final ClusterSettings settings;
   private final List<NodeId> seeds;
@@ -122,8 +123,8 @@ boolean networked;
     reportSearchReplicas(control, env);
     control.startCollectionsBy(other -> {
       ShardReplicas<Tally, Long> its = other.hostShards((_, store) -> new Tally(store));
-its.describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
-shardsOfCollections.put(name, other.collection().name(), its);
+      its.describeBy(tally -> LedShard.newBuilder().setHead(tally.count()));
+      shardsOfCollections.put(name, other.collection().name(), its);
       reportSearchReplicas(other, env);
       collections.put(name, other.collection().name(), other);
     });

@@ -48,7 +48,8 @@ public final class StatusCommand extends RemoteCommand {
         "%s: %s items%s, %d nodes, %d shards, configuration %d"
             .formatted(
                 status.path("healthy").asBoolean() ? "Healthy" : "Not healthy",
-                figure(status, status.path("items"), "%,d"), status.has("collections") ? " in default" : "",
+                figure(status, status.path("items"), "%,d"),
+                status.has("collections") ? " in default" : "",
                 status.path("nodes").size(),
                 status.path("shards").size(),
                 status.path("configuration").asLong()));

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +49,7 @@ final class Controller {
   private final List<String> founders;
   private final Roster roster;
   private final ControlServer.Sealer sealer;
+  private final PlanningTurns turns = new PlanningTurns();
   private final Loop.Timer ticker;
   private final Map<Long, CollectionWatch> collections = new TreeMap<>();
   private GroupMembers controllers = GroupMembers.getDefaultInstance();
@@ -192,6 +194,8 @@ final class Controller {
         || !controllers.equals(Layout.report(replica.members()))
         || machine.layout().version() != plannedVersion) {
       plan();
+    } else if (turns.anyIsDue()) {
+      plan(/* isNews= */ false);
     }
   }
 
@@ -209,6 +213,10 @@ final class Controller {
   }
 
   private void plan() {
+    plan(/* isNews= */ true);
+  }
+
+  private void plan(boolean isNews) {
     if (planning || stopped) {
       planAgainAtOnce = true;
       return;
@@ -221,7 +229,7 @@ final class Controller {
     plannedVersion = layout.version();
     controllers = Layout.report(replica.members());
     Delta news = roster.news(layout);
-    Map<CollectionId, Observations> seen = followCollections(layout);
+    Map<CollectionId, Observations> seen = followCollections(layout, isNews);
     // Off the loop, which must keep up the control group's heartbeats meanwhile.
     Futures.guard(
         env.loop(),
@@ -261,11 +269,13 @@ final class Controller {
         || layout.collections().values().stream().anyMatch(part -> isEndingAnEpoch(part.own()));
   }
 
-  private Map<CollectionId, Observations> followCollections(Layout layout) {
+  private Map<CollectionId, Observations> followCollections(Layout layout, boolean isNews) {
     collections.keySet().removeIf(layout::hasDropped);
     Observations ofNodes = roster.observations(layout, controllers);
     Map<CollectionId, Observations> seen = new HashMap<>();
-    for (CollectionId id : layout.collectionIds()) {
+    Set<CollectionId> chosen = turns.next(layout, ofNodes.heartbeats(), isNews);
+    for (CollectionId id :
+        Iterables.filter(layout.collectionIds(), id -> id.isDefault() || chosen.contains(id))) {
       CollectionWatch watch =
           collections.computeIfAbsent(
               id.number(), _ -> new CollectionWatch(env, id, sealer, this::plan));

@@ -28,7 +28,7 @@ public final class Planner {
   /**
    * Plans each collection in turn, as {@link #plan} does one.
    *
-   * @param seen for each collection of the present layout
+   * @param seen for {@code default}, and for those of the others that are to be planned now
    */
   public static Delta planAll(Layout present, Delta news, Map<CollectionId, Observations> seen) {
     Delta first =
@@ -42,6 +42,10 @@ public final class Planner {
     OtherDuties others = new OtherDuties();
     others.count(after);
     for (Layout.Part part : present.collections().values()) {
+      if (!seen.containsKey(part.id())) {
+        others.count(part.own());
+        continue;
+      }
       Layout own = after.of(part.id());
       Delta crowding =
           Delta.newBuilder().setVersion(own.version()).addAllMembers(others.notedIn(own)).build();

@@ -64,8 +64,8 @@ public record Backend(
       "the cluster is closed for a load, and serves no viewer until `freshet load finish` has ended";
 
   public static final String CLOSED_BY_GAP = "searches and gets are closed";
-  private static final String UNCONFIGURED = "the cluster has no configuration yet for the collection default; run `freshet config apply`, or name another collection";
-
+  private static final String UNCONFIGURED =
+      "the cluster has no configuration yet for the collection default; run `freshet config apply`, or name another collection";
 
   public boolean isReachedBy(Grant grant) {
     return grant.reaches(keyRing);
@@ -139,8 +139,10 @@ public record Backend(
       throw new UnavailableException(CLOSED_FOR_A_LOAD);
     }
     ClusterMap map = view.map();
-    if (map != null && map.configuration() == null) { throw new UnavailableException(UNCONFIGURED); }
-Gap gap = map == null ? null : map.closingGap();
+    if (map != null && map.configuration() == null) {
+      throw new UnavailableException(UNCONFIGURED);
+    }
+    Gap gap = map == null ? null : map.closingGap();
     if (gap != null && !gap.kind().isFirstRead()) {
       throw new UnavailableException(closedBy(gap));
     }
