@@ -142,12 +142,13 @@ final class NewItemGate implements AutoCloseable {
           new KafkaSource(name, blocks.get(name), context.configuration(), context::isSince06);
       Map<String, String> settings = new HashMap<>(TailProbe.SETTINGS);
       settings.put("group.id", other.groupId(context));
+      long reader = Bookmark.readerOf(context.clusterId(), name);
       probes.add(
           new TailProbe(
               other.clients.connect(secrets, settings),
               other.topics,
               _ -> false,
-              true,
+              commit -> Bookmark.parse(commit.metadata()).reader() == reader,
               record -> commitOf(record, other)));
       ofOthers.addAll(other.topics);
     }
@@ -157,7 +158,7 @@ final class NewItemGate implements AutoCloseable {
             source.clients.connectAlone(secrets, TailProbe.SETTINGS),
             source.topics,
             topic -> topic.startsWith(prefix) && !ofOthers.contains(topic),
-            false,
+            null,
             record -> commitOf(record, source)));
     return probes;
   }

@@ -1,5 +1,7 @@
 package io.freshet.sources.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -37,7 +40,8 @@ public final class TailProbe implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
   private final List<String> topics;
   private final Predicate<String> isBeside;
-  private final boolean canHide;
+  private final @Nullable Predicate<OffsetAndMetadata> isOwn;
+  private final Map<TopicPartition, Long> staged = new HashMap<>();
   private final Function<ConsumerRecord<byte[], byte[]>, @Nullable Commit> commits;
   private final Map<TopicPartition, Tails.Tail> tails = new HashMap<>();
   private final Set<String> forbidden = new HashSet<>();
@@ -48,23 +52,25 @@ public final class TailProbe implements AutoCloseable {
   /**
    * @param consumer in the source's consumer group, if it can hide
    * @param isBeside chooses further topics, among those that the login may see
+   * @param isOwn tells the commits of a source that can hide from those of others in its group;
+   *     null for any other source
    * @param commits gives null for a record that is neither a change nor a marker
    */
   public TailProbe(
       Consumer<byte[], byte[]> consumer,
       List<String> topics,
       Predicate<String> isBeside,
-      boolean canHide,
+      @Nullable Predicate<OffsetAndMetadata> isOwn,
       Function<ConsumerRecord<byte[], byte[]>, @Nullable Commit> commits) {
     this.consumer = consumer;
     this.topics = topics;
     this.isBeside = isBeside;
-    this.canHide = canHide;
+    this.isOwn = isOwn;
     this.commits = commits;
   }
 
   boolean canHide() {
-    return canHide;
+    return isOwn != null;
   }
 
   boolean seesMarkers() {
@@ -94,7 +100,7 @@ public final class TailProbe implements AutoCloseable {
   }
 
   private Set<TopicPartition> partitionsBeside() {
-    if (!canHide && System.nanoTime() - listedAt >= LISTING_GAP.toNanos()) {
+    if (!canHide() && System.nanoTime() - listedAt >= LISTING_GAP.toNanos()) {
       beside =
           consumer.listTopics(PATIENCE).entrySet().stream()
               .filter(topic -> isBeside.test(topic.getKey()) && !forbidden.contains(topic.getKey()))
@@ -136,7 +142,7 @@ public final class TailProbe implements AutoCloseable {
         Commit commit =
             record.offset() < left.getOrDefault(partition, 0L) ? commits.apply(record) : null;
         if (commit != null) {
-          tails.put(partition, new Tails.Tail(commit, now, canHide));
+          tails.put(partition, new Tails.Tail(commit, now, canHide()));
         }
       }
     }
@@ -149,11 +155,16 @@ public final class TailProbe implements AutoCloseable {
 
   /** A source commits an offset only once all before it is staged. */
   Map<TopicPartition, Long> committed() {
-    Map<TopicPartition, Long> offsets = new HashMap<>();
     consumer
         .committed(ends.keySet(), PATIENCE)
-        .forEach((partition, at) -> offsets.put(partition, at == null ? 0 : at.offset()));
-    return offsets;
+        .forEach((partition, at) -> {
+          if (at == null) {
+            staged.remove(partition);
+          } else if (requireNonNull(isOwn).test(at)) {
+            staged.put(partition, at.offset());
+          }
+        });
+    return Map.copyOf(staged);
   }
 
   @Override

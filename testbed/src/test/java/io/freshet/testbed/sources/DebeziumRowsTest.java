@@ -3,6 +3,7 @@ package io.freshet.testbed.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import io.freshet.model.Change;
 import io.freshet.model.Doubt;
 import io.freshet.model.Fields;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -182,8 +184,11 @@ class DebeziumRowsTest extends KafkaFixture {
     rig.expect(shifted, "catalog", "deleted");
   }
 
-  @Test
-  void newItemWaitsForTheSourceOfItsTakedownsWhileOtherItemsGoOn() {
+  /** Another collection or cluster may share the consumer group, and be further ahead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newItemWaitsForTheSourceOfItsTakedownsWhileOtherItemsGoOn(boolean anotherHasCommitted)
+      throws Exception {
     String videos = topic + ".videos";
     String verdicts = topic + ".verdicts";
     broker.createTopic(videos, 1);
@@ -192,7 +197,11 @@ class DebeziumRowsTest extends KafkaFixture {
     String yaml =
         yaml(OWNER).replaceFirst("(?m)^  events: .*\n", "")
             + source.formatted("videos", broker.address(), videos, OWNER)
-            + source.formatted("verdicts", broker.address(), verdicts, VERDICTS);
+            + source.formatted(
+                "verdicts",
+                broker.address(),
+                verdicts,
+                VERDICTS + ", properties: {group.id: " + topic + "}");
     rig = new Rig(yaml, folder).start();
     String row = "'id':'%s','title':'%s','body':null";
     into = videos;
@@ -207,6 +216,17 @@ class DebeziumRowsTest extends KafkaFixture {
     post(event(0, "c", "{'id':'a'}", row.formatted("a", "secret")));
     post(event(0, "u", "{'id':'b'}", row.formatted("b", "new")));
     rig.expect("b", "catalog", "{'title':'new'}");
+    if (anotherHasCommitted) {
+      OffsetAndMetadata ahead = new OffsetAndMetadata(1, "freshet-topic:any v1 reader=7");
+      try (Admin admin = broker.admin()) {
+        for (Stopwatch watch = Stopwatch.createStarted(); watch.elapsed().toSeconds() < 1; ) {
+          admin
+              .alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(verdicts, 0), ahead))
+              .all()
+              .get();
+        }
+      }
+    }
     rig.stop();
     slow.complete(null);
     rig.start();
