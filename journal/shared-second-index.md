@@ -46,3 +46,20 @@ The columns are not shared, so memory for items doubles: 2.2 GB at 7.1 million. 
 ## What it found
 
 Giving a build up on a full disk sent the simulator down a path that only a full heap had taken, and showed [an old loss of rows](bugs/second-index-skips-pages.md).
+
+## One scan, and no read of a record that stays
+
+A second index of 7 million items took about 20 minutes under load. Three causes were found by reading.
+
+| Cause | Change |
+|---|---|
+| Each replica had its own scan, so the leader read, unpacked and assembled every item three times, one page after the other | `SharedScan` reads each page once, a few pages ahead. It begins when all replicas have asked, since a page must be as new as the newest of them |
+| Each replica read every stored record, in the order of hashes, which on a full machine is a read of the disk for each item | The assembler marks the records that the old configuration would make too. If the replica holds that very sequence, it indexes the values that came, and reads nothing |
+| One page without an answer in about 4 s began the scan again | That page is sent again |
+
+A second index therefore no longer mends a record that is wrong in the first one. The audit does that.
+
+**The gain is not shown yet.** On four shared cores, with 500,000 items in the page cache and cold nodes, one build took 70 s before and 67 s after. The leader's CPU fell from 104 to 89 s.
+Compiling and opening the index twice took most of that time. Neither cause can be seen at that size. In the second run, freshness p99 was 7 s on those starved cores, and the cause was not traced.
+
+A new assembler still begins the scan again. The replica could report where its scan stands.

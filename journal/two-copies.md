@@ -5,6 +5,8 @@
 The cut rested on one search copy in two ways, and losing that node then stopped searches. In a first load the other replicas [closed their indexes](building-once.md).
 At any time, replicas that were 800 ms late were not waited for. A new assembler also released as soon as its first replica had answered.
 
+Since 0.7.0 [a third replica may rest](resting-copies.md) in a load, and [a closed load](closed-loads.md) is built once. The rule below holds whenever a cluster serves.
+
 ## The rule
 
 Every replica indexes. `Straggling` gives each one a standing.
