@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -32,12 +33,20 @@ final class CopySource {
 
   private record View(Checkpoint checkpoint, KeyValueStore.Snapshot snapshot) {}
 
+  /** A page, and the key from which the next one starts. */
+  private record Read(Page page, ByteString next) {}
+
   private record Reader(String group, NodeId node) {}
 
   private static final class Session {
     final long copy;
     final CompletableFuture<View> view;
     int idleTicks;
+
+    /** The page after the last one that was served, which is read while that one travels. */
+    @Nullable CompletableFuture<Read> ahead;
+
+    ByteString aheadFrom = ByteString.EMPTY;
 
     Session(long copy, CompletableFuture<View> view) {
       this.copy = copy;
@@ -89,18 +98,37 @@ final class CopySource {
     replica.raft().overflow().used();
     return current
         .view
-        .thenCompose(view ->
-            current.equals(sessions.get(reader))
-                ? worker.call(() -> read(view, request.getFrom().toByteArray()))
-                : failedFuture(new UnavailableException("the copy has ended")))
-        .thenApply(page -> {
-          // Leaves a short while to ask for a lost last page again.
-          current.idleTicks = page.getLast() ? IDLE_TICKS * 2 / 3 : 0;
-          return page;
+        .thenCompose(view -> {
+          CompletableFuture<Read> ahead =
+              current.aheadFrom.equals(request.getFrom()) ? current.ahead : null;
+          current.ahead = null;
+          return (ahead != null ? ahead : readIfOpen(reader, current, view, request.getFrom()))
+              .thenApply(read -> {
+                // Leaves a short while to ask for a lost last page again.
+                current.idleTicks = read.page().getLast() ? IDLE_TICKS * 2 / 3 : 0;
+                if (!read.page().getLast()) {
+                  current.ahead = readIfOpen(reader, current, view, read.next());
+                  current.aheadFrom = read.next();
+                }
+                return read.page();
+              });
         });
   }
 
-  private Page read(View view, byte[] from) {
+  /** The worker closes a session's snapshot only after the reads that were begun before its end. */
+  private CompletableFuture<Read> readIfOpen(
+      Reader reader, Session session, View view, ByteString from) {
+    return session.equals(sessions.get(reader))
+        ? worker.call(() -> read(view, from.toByteArray()))
+        : failedFuture(new UnavailableException("the copy has ended"));
+  }
+
+  /** The first key that is above this one. */
+  static ByteString justAfter(ByteString key) {
+    return key.concat(ByteString.copyFrom(new byte[1]));
+  }
+
+  private Read read(View view, byte[] from) {
     Pairs.Builder pairs = Pairs.newBuilder();
     long[] bytes = {0};
     view.snapshot()
@@ -114,12 +142,13 @@ final class CopySource {
               return bytes[0] < pageBytes;
             });
     ByteString encoded = pairs.build().toByteString();
-    return Page.newBuilder()
+    Page page = Page.newBuilder()
         .setCheckpoint(view.checkpoint())
         .setPairs(encoded)
         .setChecksum(checksum(encoded))
         .setLast(bytes[0] < pageBytes)
         .build();
+    return new Read(page, page.getLast() ? ByteString.EMPTY : justAfter(pairs.getKeysList().getLast()));
   }
 
   static int checksum(ByteString bytes) {

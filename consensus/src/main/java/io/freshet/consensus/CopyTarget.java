@@ -101,7 +101,7 @@ final class CopyTarget {
   }
 
   private static PageRequest after(ByteString key, PageRequest request) {
-    return request.toBuilder().setFrom(key.concat(ByteString.copyFrom(new byte[1]))).build();
+    return request.toBuilder().setFrom(CopySource.justAfter(key)).build();
   }
 
   private final class Transfer {
@@ -231,6 +231,7 @@ final class CopyTarget {
       if (isWanted()) {
         copying = null;
         copies.increment();
+        LOG.info("The copy of {} from {} is whole", store.group(), source);
         receiver.accept(new Copy(store, checkpoint));
       }
     }

@@ -490,6 +490,7 @@ final class SearchReplica {
     ShardIndex open = index;
     index = null;
     stalled = false;
+    rests = false;
     refillsPast = 0;
     incarnation++;
     closedUntilNanos = loop.nanoTime() + REOPEN_PAUSE.toNanos();
