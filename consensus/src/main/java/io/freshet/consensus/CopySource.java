@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves snapshots of this node's stores to replicas that the log can no longer bring up to date.
@@ -96,23 +96,21 @@ final class CopySource {
     Session current = session;
     current.idleTicks = 0;
     replica.raft().overflow().used();
-    return current
-        .view
-        .thenCompose(view -> {
-          CompletableFuture<Read> ahead =
-              current.aheadFrom.equals(request.getFrom()) ? current.ahead : null;
-          current.ahead = null;
-          return (ahead != null ? ahead : readIfOpen(reader, current, view, request.getFrom()))
-              .thenApply(read -> {
-                // Leaves a short while to ask for a lost last page again.
-                current.idleTicks = read.page().getLast() ? IDLE_TICKS * 2 / 3 : 0;
-                if (!read.page().getLast()) {
-                  current.ahead = readIfOpen(reader, current, view, read.next());
-                  current.aheadFrom = read.next();
-                }
-                return read.page();
-              });
-        });
+    return current.view.thenCompose(view -> {
+      CompletableFuture<Read> ahead =
+          current.aheadFrom.equals(request.getFrom()) ? current.ahead : null;
+      current.ahead = null;
+      return (ahead != null ? ahead : readIfOpen(reader, current, view, request.getFrom()))
+          .thenApply(read -> {
+            // Leaves a short while to ask for a lost last page again.
+            current.idleTicks = read.page().getLast() ? IDLE_TICKS * 2 / 3 : 0;
+            if (!read.page().getLast()) {
+              current.ahead = readIfOpen(reader, current, view, read.next());
+              current.aheadFrom = read.next();
+            }
+            return read.page();
+          });
+    });
   }
 
   /** The worker closes a session's snapshot only after the reads that were begun before its end. */
@@ -142,13 +140,15 @@ final class CopySource {
               return bytes[0] < pageBytes;
             });
     ByteString encoded = pairs.build().toByteString();
-    Page page = Page.newBuilder()
-        .setCheckpoint(view.checkpoint())
-        .setPairs(encoded)
-        .setChecksum(checksum(encoded))
-        .setLast(bytes[0] < pageBytes)
-        .build();
-    return new Read(page, page.getLast() ? ByteString.EMPTY : justAfter(pairs.getKeysList().getLast()));
+    Page page =
+        Page.newBuilder()
+            .setCheckpoint(view.checkpoint())
+            .setPairs(encoded)
+            .setChecksum(checksum(encoded))
+            .setLast(bytes[0] < pageBytes)
+            .build();
+    return new Read(
+        page, page.getLast() ? ByteString.EMPTY : justAfter(pairs.getKeysList().getLast()));
   }
 
   static int checksum(ByteString bytes) {

@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -54,6 +55,7 @@ final class CopyTarget {
   private final Stores stores;
   private final Counter copies;
   private final long tableBytes;
+  private final DiskWorker tables;
   private @Nullable String copying;
   private long bytesPerSecond;
 
@@ -61,6 +63,7 @@ final class CopyTarget {
     this.tableBytes = SEGMENTS_A_TABLE * limits.segmentBytes();
     this.env = env;
     this.stores = stores;
+    this.tables = new DiskWorker(env, "raft-copy");
     this.copies = env.meters().counter("freshet.raft.copies");
   }
 
@@ -114,7 +117,10 @@ final class CopyTarget {
     /** The last page is written while the source reads the next. */
     private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
-    // Only the worker touches these.
+    /** The last full table is stored while the next is gathered. */
+    private CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
+
+    // Only the stores' worker touches these.
     private KeyValueStore.@Nullable Batch table;
     private long gatheredBytes;
 
@@ -186,7 +192,8 @@ final class CopyTarget {
       }
     }
 
-    private void write(Page page, Pairs pairs) {
+    /** Gives the table that this page has filled, if any. The caller must close it. */
+    private Optional<KeyValueStore.Batch> gather(Page page, Pairs pairs) {
       List<KeyValueStore.Write> batch = new ArrayList<>();
       for (int i = 0; i < pairs.getKeysCount(); i++) {
         batch.add(
@@ -198,10 +205,25 @@ final class CopyTarget {
         table = store.data().newBatchOfNewKeys(page.getLast() ? gatheredBytes : tableBytes);
       }
       table.add(batch);
-      if (page.getLast() || gatheredBytes >= tableBytes) {
-        table.write();
-        dropTable();
+      if (!page.getLast() && gatheredBytes < tableBytes) {
+        return Optional.empty();
       }
+      KeyValueStore.Batch full = table;
+      table = null;
+      gatheredBytes = 0;
+      return Optional.of(full);
+    }
+
+    /** Completes once the table before this one is stored, and fails if that one was not. */
+    private CompletableFuture<Void> store(KeyValueStore.Batch full) {
+      CompletableFuture<Void> before = stored;
+      stored =
+          tables.run(() -> {
+            try (full) {
+              full.write();
+            }
+          });
+      return before;
     }
 
     private void dropTable() {
@@ -209,14 +231,19 @@ final class CopyTarget {
         table.close();
       }
       table = null;
-      gatheredBytes = 0;
     }
 
     private void proceed(PageRequest request, Page page, Pairs pairs, long began) {
-      written = stores.worker().run(() -> write(page, pairs));
+      written =
+          stores
+              .worker()
+              .call(() -> gather(page, pairs))
+              .thenCompose(
+                  full -> full.map(this::store).orElse(CompletableFuture.completedFuture(null)));
       if (page.getLast()) {
         Checkpoint checkpoint = page.getCheckpoint();
-        CompletableFuture<Void> synced = written.thenCompose(_ -> stores.sync(store, checkpoint));
+        CompletableFuture<Void> synced =
+            written.thenCompose(_ -> stored).thenCompose(_ -> stores.sync(store, checkpoint));
         remindUntil(synced, request);
         Outcomes.handle(env.loop(), synced, _ -> finish(checkpoint), this::abandon);
         return;
@@ -245,9 +272,18 @@ final class CopyTarget {
     }
 
     private void abandon(Throwable failure) {
-      stores.worker().run(this::dropTable);
-      stores.discard(store);
-      giveUp(store.group(), failure);
+      Runnable discard =
+          () -> {
+            stores.worker().run(this::dropTable);
+            stores.discard(store);
+            giveUp(store.group(), failure);
+          };
+      // The store may be closed only once no table is on its way into it.
+      Outcomes.handle(
+          env.loop(),
+          written.exceptionally(_ -> null).thenCompose(_ -> stored),
+          _ -> discard.run(),
+          _ -> discard.run());
     }
   }
 }
