@@ -1,0 +1,75 @@
+# Query trees, aggregations and OpenSearch's API
+
+A team that tried to leave Elasticsearch could use Freshet's write path, but not its read path. Their clients got 404, there were no sums for a price slider,
+no boolean queries over words, and "near me" found 9 of the nearest 20. This entry has the design that closed those gaps. A model wrote the code, the tests and this text.
+
+## One engine, two doors
+
+| Option | Why, or why not |
+|---|---|
+| Translate OpenSearch's JSON straight into the messages between nodes | Rejected. The door would have had its own copy of the checks of keys, the spelling of filters, admission, and the second reading after a switch of index. |
+| Translate it into Freshet's own JSON | **Chosen.** `/es` then cannot show anything that `/v1/search` would not, and Freshet's own API had to gain every feature first. It costs a second parse, which no profile showed. |
+
+The operators of `query_string` have many corners, such as `a AND b OR c` and a lone `-a`. Lucene's own two parsers read them, and call back for each leaf. That added `lucene-queryparser`.
+
+## Trees
+
+Each leaf of words is a `WordQuery` of its own, so stems, joined words, synonyms, the narrowing to fields and the caches were reused. Three things were new: patterns (in `LooseWord`), slop and an open last word (`NearPhrase`), and the combining of scores (`tree/Scorers`).
+A tree of conditions and one leaf is put into the flat form (`Flattening`), and keeps its pruning. A search without the new keys takes the path that it took before.
+
+Under a negation a leaf "possibly" matches wherever one of its fields is pending, as conditions already did.
+
+## Aggregations
+
+| Question | Options | Choice |
+|---|---|---|
+| How to sort matches into buckets within buckets | Lists of items for each bucket take 4 bytes a match and level, which is 28 MB for 7 million. Streaming with a number for each bucket takes heap only for buckets. | Streaming, over a bit set in the order of ordinals, so that columns are read in order. |
+| A field with millions of values and something within | One pass would hold the inner results of all of them. | The first pass only counts. Later passes serve the buckets that will be sent. At the top, the facets' counter makes the first pass. |
+| Exact counts over many nodes | Sending 1,000 buckets of every level always is exact more often, but 1,000 channels times 115 weeks passes any limit. | Send few. Each tally says the most that a bucket which was left out can have, which mostly proves the answer. Otherwise there is one more round. |
+| Sums that do not depend on the order | Compensated sums still differ in their last bit. A full fixed-point accumulator is 544 bytes a bucket. | Digits of 32 bits in longs, made only for the places that some value reaches. |
+
+## Points
+
+A point is stored as canonical JSON text, so no format of rows, logs or backups changed. The index packs it into one existing number column, 32 bits each way, which is OpenSearch's precision.
+There is no spatial index.
+
+## Against a real OpenSearch 3.5.0
+
+The 147 acceptance cases agreed on the first run. Then 6,800 random requests over 6,000 items with children and two collections showed these differences, all now mended:
+
+- After `match_bool_prefix`, a trailing space ends the word. After `match_phrase_prefix` it does not.
+- The texts of children are one string with breaks, so their fragments ran into one another.
+- `extended_bounds` are rounded before a histogram's `offset` is added.
+- `minimum_should_match` applies to a query string of only negations, but not to such a `bool`.
+- A fraction as `missing` or `include` of a long was cut off silently. It is now refused.
+
+These differences are left, since OpenSearch contradicts itself there or loses digits. It shifts a number in `date_range` by the `time_zone`, though not in a `range` query. It rounds a `missing` above 2^53.
+It compares a `range` aggregation of such longs exactly at the top level and as doubles below. A case-insensitive `term` for the empty keyword finds nothing there.
+`missing` on a field that one of several collections lacks is refused here.
+
+`AgainstOpenSearchTest` has a second generator, of which 3,000 requests agreed. It keeps the digests of 600 of OpenSearch's answers, and says how to ask a live server.
+
+Relevance on WANDS, as nDCG@10 of `multi_match` over name^3, class^2 and description, with 480 queries:
+
+| Type | Freshet, standard | OpenSearch, standard | Freshet, english | OpenSearch, english |
+|---|---|---|---|---|
+| `best_fields`, the default | 0.690 | 0.672 | 0.718 | 0.708 |
+| `most_fields` | 0.718 | 0.703 | 0.756 | 0.757 |
+| `cross_fields` | 0.718 | 0.724 | 0.754 | 0.742 |
+
+`cross_fields` adds up a word's fields here, where OpenSearch takes the best one.
+
+## CPU
+
+@@CPU
+
+## What comes next
+
+- Generated Java clients compile and search, but only the TypeScript one is in the tests.
+- Aggregations over the numbers of children read records. The index has their distinct values as keywords, which would serve buckets, though not sums.
+- The rehearsal at a node's start sends no tree and no aggregation, so the first ones run cold.
+- Admission takes all requests to `/es` that have the same keys for one kind, since it looks only at the top of a search.
+- `explain` does not go with a tree.
+
+Traps: a `Matcher` uses its thread's batch, so none may run inside another's collector. Nodes decode messages only 100 deep, which is why trees are limited to 32 levels.
+Every new key of a request must call `TreeParser.noteNew`, or a node of 0.6.0 would ignore it silently. A tally must merge without its search, since relays do not read that.
