@@ -1,5 +1,7 @@
 package io.freshet.search.index;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
@@ -113,11 +115,9 @@ public abstract class ItemFilter {
       return docs;
     }
     DocBits[] kept = isWorthKeeping ? view.fields.filters().docs(test) : null;
-    IntPredicate passes = kept == null ? new SweepingTest(test, view.snapshot) : _ -> false;
+    SweepingTest sweeping = kept == null ? SweepingTest.of(test, view.snapshot) : null;
     for (int leaf = 0; leaf < docs.length; leaf++) {
-      int[] ordinals = view.segments().get(leaf).ordinals();
-      DocSet passing =
-          kept == null ? DocSets.passing(doc -> passes.test(ordinals[doc])) : kept[leaf];
+      DocSet passing = sweeping == null ? requireNonNull(kept)[leaf] : sweeping.in(view.segments().get(leaf));
       docs[leaf] = docs[leaf] == DocSets.NONE ? passing : DocSets.any(List.of(docs[leaf], passing));
     }
     return docs;

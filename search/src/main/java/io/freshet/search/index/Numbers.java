@@ -49,7 +49,7 @@ public final class Numbers {
   }
 
   /** Those of the first so many items that have a value which passes a test. */
-  public FixedBitSet passing(int items, LongPredicate test) {
+  FixedBitSet passing(int items, LongPredicate test) {
     long[] words = new long[FixedBitSet.bits2words(items)];
     int[] ordinals = new int[ITEMS_AT_ONCE];
     long[] numbers = new long[ITEMS_AT_ONCE];

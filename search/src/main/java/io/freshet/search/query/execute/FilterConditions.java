@@ -1,5 +1,7 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.SweepingTest;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,7 +15,7 @@ import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.query.tree.Earth;
-import io.freshet.search.query.tree.PassingNumbers;
+
 import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.DependentGroup;
 import io.freshet.search.query.wire.FieldId;
@@ -246,11 +248,11 @@ final class FilterConditions {
 
   private Condition numbers(FieldId field, LongPredicate test) {
     take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
-    Map<Integer, PassingNumbers> byShard = new HashMap<>();
+    Map<Integer, SweepingTest> byShard = new HashMap<>();
     return segment ->
         byShard
             .computeIfAbsent(
-                segment.shard(), _ -> new PassingNumbers(segment.view(), Segment.ref(field), test))
+                segment.shard(), _ -> SweepingTest.of(segment.view().numbers(Segment.ref(field)), segment.view().ordinalLimit(), test))
             .in(segment.contents());
   }
 

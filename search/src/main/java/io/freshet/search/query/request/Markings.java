@@ -1,5 +1,7 @@
 package io.freshet.search.query.request;
 
+import io.freshet.search.query.wire.KeywordSet;
+
 import com.google.common.collect.Iterables;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
@@ -67,8 +69,11 @@ final class Markings {
     Trees.forEachWanted(
         sought,
         words -> {
-          if ((ofAnyField && field.spec().type() == FieldType.TEXT)
-              || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
+          if (ofAnyField && field.spec().type() == FieldType.KEYWORD) {
+KeywordSet.Builder same = KeywordSet.newBuilder().setField(id);
+words.getWantedList().forEach(clause -> same.addAllValues(clause.getTermsList()));
+keywords.add(Filter.newBuilder().setKeywords(same).build());
+} else if (ofAnyField || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
             words.getWantedList().forEach(clause -> addClause(clause, clauses));
           }
         },

@@ -81,7 +81,8 @@ final class Exchange {
   private final byte[] body;
   private final Marks ofAll = new Marks();
   private final List<CompletableFuture<?>> running = new CopyOnWriteArrayList<>();
-  private long heldBytes;
+  private final CompletableFuture<Boolean> open = new CompletableFuture<>();
+private long heldBytes;
 
   Exchange(Call call, byte[] body, Backends backends, SearchLog log) {
     this.call = call;
@@ -89,11 +90,16 @@ final class Exchange {
     this.backends = backends;
     this.log = log;
     // A call has one handler for its client's leaving, and this request may make many searches.
-    call.whileClientWaits(new CompletableFuture<>())
+    call.whileClientWaits(open)
         .whenComplete((_, _) -> running.forEach(search -> search.cancel(false)));
   }
 
-  byte[] body() {
+  /** Stops what is still running, and has the connection let go of all this. */
+void end() {
+open.complete(true);
+}
+
+byte[] body() {
     return body;
   }
 

@@ -100,7 +100,8 @@ public final class OpenSearchRoutes {
                       .thenCompose(_ ->
                           endpoint.answer(
                               exchange, path.contains(COLLECTIONS) ? call.path(COLLECTIONS) : null))
-                      .exceptionallyCompose(failure -> failedFuture(exchange.refusal(failure)));
+                      .whenComplete((_, _) -> exchange.end())
+.exceptionallyCompose(failure -> failedFuture(exchange.refusal(failure)));
                 });
     String whole = OpenSearchErrors.ROOT + path;
     return (method.equals(HttpMethod.GET) ? Route.get(whole, answer) : Route.post(whole, answer))
