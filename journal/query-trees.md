@@ -35,7 +35,7 @@ There is no spatial index.
 
 ## Against a real OpenSearch 3.5.0
 
-The 147 acceptance cases agreed on the first run. Then 6,800 random requests over 6,000 items with children and two collections showed these differences, all now mended:
+The 147 acceptance cases agreed on the first run. Then about 9,000 random requests over 6,000 items with children and two collections showed these differences, all now mended:
 
 - After `match_bool_prefix`, a trailing space ends the word. After `match_phrase_prefix` it does not.
 - The texts of children are one string with breaks, so their fragments ran into one another.
@@ -61,14 +61,40 @@ Relevance on WANDS, as nDCG@10 of `multi_match` over name^3, class^2 and descrip
 
 ## CPU
 
-@@CPU
+One node of each engine held a million generated videos in two shards, with 2 GiB of heap, and took 200 changes of counters a second. The figures are the process's milliseconds of CPU for each request, the changes included.
+Each run sent both engines the same 60 new requests, one at a time, and their totals agreed. OpenSearch's request cache was off. The machine was heavily overloaded, so only the ratios within a run mean much.
+
+| Request | First version, one run | Later, three runs | OpenSearch in those runs | Ratio |
+|---|---|---|---|---|
+| Searchkit's first page: two facets, a slider, no words | 48 | 26, 21, 21 | 199, 171, 144 | 0.12 to 0.14 |
+| The same with one to three words, with typos, prefix and phrase | 110 | 31, 35, 27 | 72, 117, 87 | 0.30 to 0.44 |
+| That with a category and a range | 36 | 20, 23, 20 | 65, 54, 52 | 0.31 to 0.42 |
+| A dashboard: sums by month in a time zone, and means and histograms by category, of about 700,000 matches | 151 | 78, 71, 71 | 136, 136, 138 | 0.51 to 0.57 |
+| The dashboard after the last change below | | 84, 69, 75 | 190, 165, 162 | 0.42 to 0.46 |
+| A bare `multi_match` with its count | 19 | 4.0, 3.0, 3.5 | 3.5, 3.3, 3.7 | 0.9 to 1.1 |
+| Within 50 km, the nearest first | 32 | 17, 16, 15 | 3.5, 3.0, 4.2 | 3.6 to 5.3 |
+
+The changes were made in three batches, so each one's gain is known only as its share of the profile before it:
+
+| Change | Its share before |
+|---|---|
+| A leaf of "any of these words" is bounded from its lists alone, without first asking which docs match | 35% of the page with words, and 44% of `multi_match` |
+| A union's listed parts are kept as they are, and only its other docs get the costly tests (`DocSet.subset`) | 21% and 26% |
+| Blocks of 64 docs are bounded through the whole tree | Not seen apart |
+| A filter is evaluated once for the hits, the count and the aggregations | 13% of the dashboard, and 46% of the radius |
+| Keys that lie close together find their buckets in an array, and periods are numbered from 0 for that | 30% of the first page, and 20% of the dashboard |
+| The last change: buckets are found, and doubles added, in loops without calls | 27% of the dashboard. Freshet's own figure did not fall, while OpenSearch's rose with the machine's load, so this gain is not proven. |
+
+A wrong guess: the hash table of buckets seemed slow for its collisions, but making it four times emptier gained nothing.
+The radius loses because every item is tested, where OpenSearch has a tree of points. Coarse cells as keywords would mend that without a new kind of file.
 
 ## What comes next
 
 - Generated Java clients compile and search, but only the TypeScript one is in the tests.
 - Aggregations over the numbers of children read records. The index has their distinct values as keywords, which would serve buckets, though not sums.
 - The rehearsal at a node's start sends no tree and no aggregation, so the first ones run cold.
-- Admission takes all requests to `/es` that have the same keys for one kind, since it looks only at the top of a search.
+- Points need an index. The dashboard needs a run on a quiet machine.
+- Nothing here has run on a fleet of real machines, or under the fault tests. Relays pass tallies on without merging them, which `Tallies.merge` could do.
 - `explain` does not go with a tree.
 
 Traps: a `Matcher` uses its thread's batch, so none may run inside another's collector. Nodes decode messages only 100 deep, which is why trees are limited to 32 levels.

@@ -117,7 +117,8 @@ public abstract class ItemFilter {
     DocBits[] kept = isWorthKeeping ? view.fields.filters().docs(test) : null;
     SweepingTest sweeping = kept == null ? SweepingTest.of(test, view.snapshot) : null;
     for (int leaf = 0; leaf < docs.length; leaf++) {
-      DocSet passing = sweeping == null ? requireNonNull(kept)[leaf] : sweeping.in(view.segments().get(leaf));
+      DocSet passing =
+          sweeping == null ? requireNonNull(kept)[leaf] : sweeping.in(view.segments().get(leaf));
       docs[leaf] = docs[leaf] == DocSets.NONE ? passing : DocSets.any(List.of(docs[leaf], passing));
     }
     return docs;

@@ -1,17 +1,17 @@
 package io.freshet.search.index;
 
+import io.freshet.search.index.column.Snapshot;
 import io.freshet.search.index.docs.DocSet;
-import org.apache.lucene.util.FixedBitSet;
+import io.freshet.search.index.terms.SegmentView;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
-import io.freshet.search.index.terms.SegmentView;
-import io.freshet.search.index.column.Snapshot;
 import java.util.function.Supplier;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A test of items for one thread, which tests every item in order once it has been asked about many.
- * Docs lead to ordinals at random, so testing them one by one misses the cache each time.
+ * A test of items for one thread, which tests every item in order once it has been asked about
+ * many. Docs lead to ordinals at random, so testing them one by one misses the cache each time.
  */
 public final class SweepingTest implements IntPredicate {
   /** One read at random costs as much as about so many in order. */
@@ -31,7 +31,8 @@ public final class SweepingTest implements IntPredicate {
   static SweepingTest of(ColumnTest test, Snapshot snapshot) {
     int items = snapshot.items();
     if (test instanceof ColumnTest.Range(NumberColumn field, long min, long max)) {
-      return of(field.at(snapshot), items, value -> Long.compareUnsigned(value - min, max - min) <= 0);
+      return of(
+          field.at(snapshot), items, value -> Long.compareUnsigned(value - min, max - min) <= 0);
     }
     IntPredicate each = test.at(snapshot);
     return new SweepingTest(each, items, () -> sweep(each, items));
@@ -87,7 +88,7 @@ public final class SweepingTest implements IntPredicate {
 
     @Override
     public int retain(int[] docs, int from, int to) {
-      
+
       if (passing == null) {
         return super.retain(docs, from, to);
       }

@@ -84,7 +84,7 @@ public final class Kind {
     hash = 31 * hash + Integer.highestOneBit(search.path("q").asString("").length() / SHORT_TEXT);
     hash = 31 * hash + hashOfKeys(search.path("filter"));
     hash = 31 * hash + hashOfKeys(search.path("query")) + hashOfKeys(search.path("aggregations"));
-int shape = (hash ^ (hash >>> 16)) & ((1 << SHAPE_BITS) - 1);
+    int shape = (hash ^ (hash >>> 16)) & ((1 << SHAPE_BITS) - 1);
     return Hashing.murmur3_32_fixed().hashUnencodedChars(caller).asInt()
             >>> (SHAPE_BITS + 1)
             << SHAPE_BITS

@@ -96,6 +96,42 @@ final class BucketTable {
     return slot;
   }
 
+  /**
+   * Finds the buckets of a column's keys in [from, to), in a loop that calls nothing.
+   *
+   * @param ownersOfItems by the place of an item in its batch
+   * @param buckets gets them from index 0 on; NONE for one that must be looked for again
+   */
+  private void findDirectly(int[] ownersOfItems, Column column, int from, int to, int[] buckets) {
+    for (int i = from; i < to; i++) {
+      long place = directPlace(ownersOfItems[column.items[i]], column.values[i]);
+      buckets[i - from] = place < direct.length ? direct[(int) place] - 1 : NONE;
+    }
+  }
+
+  /** As {@link #find(int, long)} for each key of a column in [from, to). */
+  void find(int[] ownersOfItems, Column column, int from, int to, int[] buckets) {
+    findDirectly(ownersOfItems, column, from, to, buckets);
+    for (int i = from; areKeysApart && i < to; i++) {
+      buckets[i - from] = find(ownersOfItems[column.items[i]], column.values[i]);
+    }
+  }
+
+  /** The same, but it counts each item in its bucket, which it makes if need be. */
+  void count(int[] ownersOfItems, Column column, int from, int to, int[] buckets) {
+    findDirectly(ownersOfItems, column, from, to, buckets);
+    int lowest = 0;
+    for (int i = 0; i < to - from; i++) {
+      lowest |= buckets[i];
+    }
+    for (int i = from; lowest < 0 && i < to; i++) {
+      buckets[i - from] = count(ownersOfItems[column.items[i]], column.values[i], 0);
+    }
+    for (int i = 0; i < to - from; i++) {
+      counts[buckets[i]]++;
+    }
+  }
+
   /** Adds to a bucket's count, and gives the bucket. */
   int count(int owner, long key, long items) {
     int bucket = find(owner, key);

@@ -88,39 +88,32 @@ final class Buckets implements Collector {
   @Override
   public void collect(int[] ordinals, int[] owners, int count) {
     keys.read(ordinals, count);
-    if (open.isEmpty()) {
-      count(owners, keys.items, keys.values, keys.size);
-      return;
-    }
     for (int from = 0; from < keys.size; from += BATCH) {
-      int waiting = sortOut(ordinals, owners, from, Math.min(keys.size, from + BATCH));
-      room.checkTime();
-      for (Collector collector : waiting == 0 ? List.<Collector>of() : open) {
-        collector.collect(handedOrdinals, handedOwners, waiting);
+      int to = Math.min(keys.size, from + BATCH);
+      if (isCounted) {
+        table.find(owners, keys, from, to, handedOwners);
+      } else {
+        table.count(owners, keys, from, to, handedOwners);
+      }
+      if (!open.isEmpty()) {
+        handOn(ordinals, from, to);
       }
     }
   }
 
-  private void count(int[] owners, int[] items, long[] values, int size) {
-    for (int i = 0; i < size; i++) {
-      table.count(owners[items[i]], values[i], 1);
-    }
-  }
-
-  /** Finds the buckets of some of the keys, and says how many items it has to hand on. */
-  private int sortOut(int[] ordinals, int[] owners, int from, int to) {
-    int[] items = keys.items;
-    long[] values = keys.values;
+  /** The buckets of these keys are in {@link #handedOwners}. */
+  private void handOn(int[] ordinals, int from, int to) {
     int waiting = 0;
     for (int i = from; i < to; i++) {
-      int owner = owners[items[i]];
-      int bucket =
-          asOwner(isCounted ? table.find(owner, values[i]) : table.count(owner, values[i], 1));
-      handedOrdinals[waiting] = ordinals[items[i]];
-      handedOwners[waiting] = bucket;
-      waiting += ~bucket >>> (Integer.SIZE - 1);
+      int owner = asOwner(handedOwners[i - from]);
+      handedOrdinals[waiting] = ordinals[keys.items[i]];
+      handedOwners[waiting] = owner;
+      waiting += ~owner >>> (Integer.SIZE - 1);
     }
-    return waiting;
+    room.checkTime();
+    for (Collector collector : waiting == 0 ? List.<Collector>of() : open) {
+      collector.collect(handedOrdinals, handedOwners, waiting);
+    }
   }
 
   private int asOwner(int bucket) {

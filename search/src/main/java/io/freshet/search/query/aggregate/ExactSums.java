@@ -29,8 +29,8 @@ final class ExactSums {
    * @param highest of the owners
    */
   void addLongs(int[] owners, int highest, long[] values, int count) {
-    add(ONES, highest, 0);
-    add(ONES + 1, highest, 0);
+    makeRoom(ONES, highest);
+    makeRoom(ONES + 1, highest);
     long[] low = digits[ONES];
     long[] high = digits[ONES + 1];
     if (highest == 0) {
@@ -51,32 +51,50 @@ final class ExactSums {
   }
 
   /** They are finite, and encoded as the index encodes them. */
-  void addDoubles(int[] owners, long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      addDouble(owners[i], IndexFields.toDouble(values[i]));
+  void addDoubles(int[] owners, int highest, long[] values, int count) {
+    for (int next = 0; next < count; ) {
+      int place = placeOf(IndexFields.toDouble(values[next]));
+      for (int reached = place; reached < place + 3; reached++) {
+        makeRoom(reached, highest);
+      }
+      next = addWhileAt(place, owners, values, next, count);
     }
   }
 
-  private void addDouble(int owner, double value) {
-    if (value != 0) {
-      int exponent = Math.max(Double.MIN_EXPONENT, Math.getExponent(value)) - FRACTION_BITS;
+  /** The lowest place that a double reaches. */
+  private static int placeOf(double value) {
+    return ONES + Math.floorDiv(exponentOf(value), DIGIT_BITS);
+  }
+
+  /** That of its lowest bit. */
+  private static int exponentOf(double value) {
+    return Math.max(Double.MIN_EXPONENT, Math.getExponent(value)) - FRACTION_BITS;
+  }
+
+  /** Adds doubles until one that is not 0 starts at another place, and gives that one's index. */
+  private int addWhileAt(int place, int[] owners, long[] values, int from, int to) {
+    long[] low = digits[place];
+    long[] middle = digits[place + 1];
+    long[] high = digits[place + 2];
+    for (int i = from; i < to; i++) {
+      double value = IndexFields.toDouble(values[i]);
+      if (placeOf(value) != place && value != 0) {
+        return i;
+      }
       long fraction = Double.doubleToRawLongBits(value) & ((1L << FRACTION_BITS) - 1);
       long size = Math.abs(value) < Double.MIN_NORMAL ? fraction : fraction | 1L << FRACTION_BITS;
       long whole = value < 0 ? -size : size;
-      int place = ONES + Math.floorDiv(exponent, DIGIT_BITS);
-      int shift = Math.floorMod(exponent, DIGIT_BITS);
+      int shift = Math.floorMod(exponentOf(value), DIGIT_BITS);
       long upper = whole >> (DIGIT_BITS - shift);
-      add(place, owner, (whole << shift) & DIGIT);
-      add(place + 1, owner, upper & DIGIT);
-      add(place + 2, owner, upper >> DIGIT_BITS);
+      low[owners[i]] += (whole << shift) & DIGIT;
+      middle[owners[i]] += upper & DIGIT;
+      high[owners[i]] += upper >> DIGIT_BITS;
     }
+    return to;
   }
 
-  private void add(int place, int owner, long digit) {
-    if (owner >= digits[place].length) {
-      digits[place] = room.grow(digits[place], owner + 1);
-    }
-    digits[place][owner] += digit;
+  private void makeRoom(int place, int owner) {
+    digits[place] = room.grow(digits[place], owner + 1);
   }
 
   Sum of(int owner) {

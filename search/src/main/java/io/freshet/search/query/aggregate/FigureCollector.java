@@ -56,7 +56,7 @@ final class FigureCollector implements Collector {
       add(ownersOfValues, column.values, size);
     }
     if (aggregation.getSource().getType() == ValueType.DOUBLE) {
-      sums.addDoubles(ownersOfValues, column.values, size);
+      sums.addDoubles(ownersOfValues, highest, column.values, size);
     } else {
       sums.addLongs(ownersOfValues, highest, column.values, size);
     }

@@ -1,7 +1,5 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.SweepingTest;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -11,11 +9,11 @@ import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.ItemFilter;
 import io.freshet.search.index.NumberLists;
+import io.freshet.search.index.SweepingTest;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.query.tree.Earth;
-
 import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.DependentGroup;
 import io.freshet.search.query.wire.FieldId;
@@ -252,7 +250,12 @@ final class FilterConditions {
     return segment ->
         byShard
             .computeIfAbsent(
-                segment.shard(), _ -> SweepingTest.of(segment.view().numbers(Segment.ref(field)), segment.view().ordinalLimit(), test))
+                segment.shard(),
+                _ ->
+                    SweepingTest.of(
+                        segment.view().numbers(Segment.ref(field)),
+                        segment.view().ordinalLimit(),
+                        test))
             .in(segment.contents());
   }
 

@@ -1,7 +1,5 @@
 package io.freshet.search.query.request;
 
-import io.freshet.search.query.wire.KeywordSet;
-
 import com.google.common.collect.Iterables;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
@@ -9,6 +7,7 @@ import io.freshet.search.query.tree.Trees;
 import io.freshet.search.query.wire.Clause;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
+import io.freshet.search.query.wire.KeywordSet;
 import io.freshet.search.query.wire.Marking;
 import io.freshet.search.query.wire.Query;
 import java.util.ArrayList;
@@ -70,10 +69,11 @@ final class Markings {
         sought,
         words -> {
           if (ofAnyField && field.spec().type() == FieldType.KEYWORD) {
-KeywordSet.Builder same = KeywordSet.newBuilder().setField(id);
-words.getWantedList().forEach(clause -> same.addAllValues(clause.getTermsList()));
-keywords.add(Filter.newBuilder().setKeywords(same).build());
-} else if (ofAnyField || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
+            KeywordSet.Builder same = KeywordSet.newBuilder().setField(id);
+            words.getWantedList().forEach(clause -> same.addAllValues(clause.getTermsList()));
+            keywords.add(Filter.newBuilder().setKeywords(same).build());
+          } else if (ofAnyField
+              || Iterables.any(words.getFieldsList(), text -> text.getField().equals(id))) {
             words.getWantedList().forEach(clause -> addClause(clause, clauses));
           }
         },

@@ -82,7 +82,7 @@ final class Exchange {
   private final Marks ofAll = new Marks();
   private final List<CompletableFuture<?>> running = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> open = new CompletableFuture<>();
-private long heldBytes;
+  private long heldBytes;
 
   Exchange(Call call, byte[] body, Backends backends, SearchLog log) {
     this.call = call;
@@ -95,11 +95,11 @@ private long heldBytes;
   }
 
   /** Stops what is still running, and has the connection let go of all this. */
-void end() {
-open.complete(true);
-}
+  void end() {
+    open.complete(true);
+  }
 
-byte[] body() {
+  byte[] body() {
     return body;
   }
 

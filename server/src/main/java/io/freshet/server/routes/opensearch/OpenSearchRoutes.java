@@ -101,7 +101,7 @@ public final class OpenSearchRoutes {
                           endpoint.answer(
                               exchange, path.contains(COLLECTIONS) ? call.path(COLLECTIONS) : null))
                       .whenComplete((_, _) -> exchange.end())
-.exceptionallyCompose(failure -> failedFuture(exchange.refusal(failure)));
+                      .exceptionallyCompose(failure -> failedFuture(exchange.refusal(failure)));
                 });
     String whole = OpenSearchErrors.ROOT + path;
     return (method.equals(HttpMethod.GET) ? Route.get(whole, answer) : Route.post(whole, answer))
