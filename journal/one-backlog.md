@@ -56,3 +56,31 @@ Four clusters ran side by side on a noisy host with one disk, once each, with `b
 | 30 ms | 89,000 | 89; 267 ms |
 | 55 ms | 108,000 | 116; 282 ms |
 | 55 ms, with half the window in an entry | 112,000 | 120; 292 ms |
+
+The allowance is 35 ms. `8774eb2a` then ran beside 0.6.0 in the same way, once with its files in memory and once on a shared disk.
+
+| | Rows a second: 0.6.0; now | Freshness p99: 0.6.0; now |
+|---|---|---|
+| In memory | 117,000; 161,000 | 159; 157 ms |
+| On disk | 125,000; 145,000 | 149; 149 ms |
+
+So bulk rows are 1.2 to 1.5 times those of 0.6.0 at the same freshness, and **the aim of 1.7 is missed.** More than a core of the six is idle, because a row's whole way to the cut lies within the allowance.
+
+## Overloads on real nodes
+
+These are single runs of `8774eb2a` on three new nodes of two cores, with their files in memory and no ahead-of-time cache. The old design was not run beside them.
+
+| `bench` with | Freshness p99 | From the acknowledgement, at worst | Searches failed |
+|---|---|---|---|
+| `--mix prose --items 30000 --warm-up 0` | **2.0 s** | 1.6 s | None of 6,002 |
+| `--rate 600000 --connections 60 --items 200000 --warm-up 0` | | **4.3 s** | None of 4,001 |
+
+The aims of 1 s and 3 s are missed. Both clusters had 5.8 of 6 cores busy. In the flood a search's own p99 was 2.4 s, which counts in the freshness too.
+An earlier build, with 50,000 items of prose on a shared disk, fell 13 s behind and failed 146 of 6,000 searches.
+
+## What comes next
+
+- Live writes never yield to searches. A window cannot free a core, since the index works whenever anything waits. It needs a rate, as `BulkRate` has, and a signal stronger than `Crowding`'s 5 ms, which a cluster at its full rate of changes probably gives all the time.
+- In a flood, over half of the lines that gateways parse are throttled and sent again. Live requests could be turned away unparsed, as bulk ones are.
+- Flat out, 5% of the changes are throttled, probably by the cap on groups with text. A higher cap was not tried.
+- Traps: four clusters on one disk are bound by it, with commits of 70 ms. A load of 200,000 items of prose takes eight minutes.

@@ -146,3 +146,7 @@ These are shares of all CPU but the compiler's, from one profile before and one 
 | Five more segments may stay in a flood of edits | Merges left the profile on four cores. But on three nodes of two cores it gave 77,400 changes a second against 78,100 without, in a run that the disk bounded. It was taken back |
 
 Small cells are still not overwritten in place. By the profile, copying the row out and back is under 1% of a change.
+
+**Changes flat out have not gained.** Beside 0.6.0, for 30 s after 150 s, one run on a shared disk gave 77,400 a second against 79,400, and one in memory gave 109,000 against 115,000.
+Both builds had all other work of those hours in them too. A later profile shows no new cost, so the cause is not known. One suspect is the compiler's lower priority, which may leave more code unoptimised after 150 s.
+The profile is flat: the index's writer has 26%, applying 9%, HTTP 10%, drains and merges 7%, write-backs 5%, searches 5% and lookups 4%. The aim of 1.3 times needs a fifth of all that to go.

@@ -32,3 +32,13 @@ These are single runs of `bench --rate max --cores 8 --processes 4 --connections
 | 12 | 367,000 | 21.6 | 26,500 | 78 ms |
 
 Twelve shards make every node alike, but gain 5% for 30% more CPU, so the default stays. With four, a commit took 61 ms on average, which suggests that the disk set the rate.
+
+A later build ran with its files in memory and `--connections 96`, for 20 s after 80 s. It took **493,000 changes a second** on 22.6 cores, and loaded 29,000 items a second.
+Three nodes of two cores, also in memory but beside three other clusters, took 109,000 changes and 11,800 items. That is 4.5 and 2.5 times, from one run each. The small cluster's neighbours flatter it, since 24 cores are only four times six.
+
+## What is left
+
+- No real machines have run it, and neither have the fault tests. Its cost to searches was not measured apart from a flood of changes.
+- A machine's nodes share its disk, and each syncs its own log.
+- A running cluster that gains nodes keeps its shards until `freshet split`, or until it has twice as many columns as shards. Node 0 has a smaller heap until its copies have moved.
+- A machine that is the whole cluster still keeps three copies, unless it is given `--staging-copies 1 --search-copies 1`.
