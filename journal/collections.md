@@ -34,7 +34,7 @@ All on a machine whose other cores were overloaded, so only CPU time and counts 
 
 | What | Result |
 |---|---|
-| 32 idle collections of 100 items, on three nodes with heaps of 3 GB | For each: 2.2 to 3.0 MB of heap, and 9 to 14 MB of private memory. A whole node used 68 to 107 ms of CPU a second, against 75 to 85 before, when the compiler was busier. Even the whole of that is 0.33% of a core for each. |
+| 32 idle collections of 100 items, on three nodes of `cluster start` | For each: 2.2 to 3.0 MB of heap, and 9 to 14 MB of private memory. A whole node used 68 to 107 ms of CPU a second, against 75 to 85 before, when the compiler was busier. Even the whole of that is 0.33% of a core for each. |
 | One collection, one node, the commit before the routing and the one with it, alternately | µs of CPU a change: 11.0, 9.1, 10.6 before, and 8.5, 9.1, 10.6 after. A search: 392, 352, 371 before, and 423, 369, 323 after. No difference shows, but the noise is far above 3%. |
 | Heartbeats of a simulated fleet of 96 nodes, idle, the same two commits | 17.2 messages a node and second both times, with 3,471 and 3,453 bytes. |
 | A write and a search that waits for it in one collection, beside a flood of live writes, bulk rows or searches in another | Medians of 0.03 to 0.06 s, and 0.33 s at worst. None was refused. The client was too weak to saturate the nodes: only one of the floods was throttled. |
@@ -54,7 +54,7 @@ The last would have delayed every change of keepers, for which searches wait. So
 - Time the main job with and without the routing on a quiet machine, and flood one collection from a client that saturates the nodes.
 - Run many collections on a real fleet. Every node reads two values of the control group for each collection now and then: erasure's order every 30 s, and with PostgreSQL sources the folded fields every 10 s. With 64 collections on 384 nodes that is up to 3,300 reads a second.
 - The heap for waiting writes and for derivations' inputs is still divided within each collection. Only the cache of rows is shared out among them.
-- A split for size has been tested only with a shard's report, and not with millions of real items.
+- A collection of 2.4 million items on a small heap was split for its size, with the right count afterwards. But its first shard was split again 50 ms later, though it had only half the items left. The likely cause is the parent's report from before its seal, which `SplitPlanner` cannot tell from a new one. That would hold for `default` too, and costs a needless shard. Have the report say how many children the shard has handed over to.
 - A shard that has lost its majority blocks `freshet recover` for the whole cluster, even if its collection could be spared.
 - A merged list pages by offset only, and the Java client has no typed reply for it.
 - Backups of several collections run one after another, and a dropped collection's folder is never pruned.
