@@ -27,11 +27,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A gateway's fetches of the hits that a hub has ranked. In a cluster with relays, a batch's hits
+ * A gateway's fetches of the hits that a hub has ranked. In a very large cluster, a batch's hits
  * lie on most nodes, so a hub would need a second wide round for them. One search's hits lie on
  * about ten, which its gateway asks directly, at the hub's cut. On the loop only.
  */
 final class OwnFetches {
+  /**
+   * Such fetches cost about 20 packets a search, however large the cluster is. With fewer nodes to
+   * ask, that is far more than a hub's batch costs, and fewer machines share it.
+   */
+  private static final int LEAST_NODES = 96;
+
   /** More hits than these take more calls than their share of a hub's batch would. */
   private static final int MOST_HITS = 24;
 
@@ -58,13 +64,13 @@ final class OwnFetches {
 
   /** Call it about once a second. No search should wait while its gateway connects to a node. */
   void keepInTouch(ClusterMap map) {
-    isConnected = replicas.needsRelays(map) && replicas.keepInTouch(map);
+    isConnected = replicas.width(map) >= LEAST_NODES && replicas.keepInTouch(map);
   }
 
   /** Whether the hub should leave this search's fetch to its gateway. */
   boolean suit(SearchRequest request, ClusterMap map) {
     return isConnected
-        && replicas.needsRelays(map)
+        && replicas.width(map) >= LEAST_NODES
         && loop.nanoTime() - waryUntilNanos >= 0
         && request.fetch() != null
         && request.limit() <= MOST_HITS

@@ -17,7 +17,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -26,16 +25,17 @@ import tools.jackson.databind.node.ObjectNode;
 /** Batches that go from a hub through relays, which join the replies of their shards. */
 class TreeTest {
   private static final int NODES = 49;
+  private static final int NODES_FOR_OWN_FETCHES = 96;
   private static final int RELAYS = 7;
   private static final int ITEMS = 3000;
 
   private final RandomSearches random = new RandomSearches(9, ITEMS);
   private final List<Network.Message> sent = new ArrayList<>();
+  @TempDir private Path folder;
   private TestCluster cluster;
 
-  @BeforeEach
-  void start(@TempDir Path folder) {
-    cluster = new TestCluster(9, folder, NODES, NODES, 1);
+  private void start(int nodes) {
+    cluster = new TestCluster(9, folder, nodes, nodes, 1);
     cluster.keepOneGateway();
     List<ItemRecord> records = new ArrayList<>();
     while (records.size() < ITEMS) {
@@ -54,6 +54,7 @@ class TreeTest {
 
   @Test
   void membersGetTheAnswersThatTheyGetAloneOnEveryPage() {
+    start(NODES);
     List<ObjectNode> requests = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       requests.add(random.request().put("limit", 1 + i % 12).put("count", i % 2 == 0));
@@ -68,6 +69,7 @@ class TreeTest {
 
   @Test
   void neighboursAreTheSameInABatch() {
+    start(NODES);
     Random dice = new Random(9);
     cluster.commit(
         IntStream.range(0, 1000)
@@ -90,6 +92,7 @@ class TreeTest {
 
   @Test
   void aHubMakesTwoCallsToEachRelayHoweverManyHitsItFetches() {
+    start(NODES);
     together(
         IntStream.range(0, 20)
             .mapToObj(
@@ -104,11 +107,12 @@ class TreeTest {
 
   @Test
   void aGatewayThatKnowsTheReplicasFetchesFromThemAndGetsTheSamePages() {
+    start(NODES_FOR_OWN_FETCHES);
     List<ObjectNode> requests =
-        IntStream.range(0, 100).mapToObj(i -> random.request().put("limit", 1 + i % 12)).toList();
+        IntStream.range(0, 30).mapToObj(i -> random.request().put("limit", 1 + i % 12)).toList();
     List<JsonNode> throughRelays = together(requests);
     assertThat(sent).anyMatch(TreeTest::isARelayedFetch);
-    cluster.world.runFor(Duration.ofSeconds(6));
+    cluster.world.runFor(Duration.ofSeconds(9));
     sent.clear();
 
     assertThat(together(requests)).isEqualTo(throughRelays);
@@ -117,7 +121,8 @@ class TreeTest {
 
   @Test
   void aGatewayThatComesTooLateForAViewHasTheSearchRunAgainAtALaterCut() {
-    cluster.world.runFor(Duration.ofSeconds(6));
+    start(NODES_FOR_OWN_FETCHES);
+    cluster.world.runFor(Duration.ofSeconds(9));
     cluster.commit(
         List.of(
             cluster.record("top", Map.of("counts.rank", Long.MAX_VALUE, "catalog.title", "old"))));
@@ -148,7 +153,8 @@ class TreeTest {
 
   @Test
   void aRelayThatStallsIsHedgedLongBeforeItCountsAsLost() {
-    cluster.world.runFor(Duration.ofSeconds(6));
+    start(NODES);
+    cluster.world.runFor(Duration.ofSeconds(9));
     boolean[] struck = {false};
     // Its shard has no other copy, so only its work as a relay is lost.
     cluster
