@@ -9,6 +9,23 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Bugs](bugs/README.md) | One file for each bug that testers found: its cause, its fix and its test. |
 | [Leads](leads.md) | What is suspected and not yet shown, and what nobody has tried. |
 | [Next steps](next-steps.md) | What each area needs next, and its traps. |
+| **Speed and features of 0.7.0** | |
+| [Runs on real machines](fleet-runs-0.7.0.md) | What did each run ask, and what did it find? |
+| [Hubs take turns](hubs-take-turns.md) | How does a fleet's search wait less? In one wide round, on the machines that are on time. |
+| [Freshness on a fleet](freshness-on-a-fleet.md) | How long should a change wait for a fuller round? 20 ms, unless CPU is short. |
+| [Searches before upkeep](searches-before-upkeep.md) | How do searches get a core beside the compiler and compaction? |
+| [Quick starts](quick-starts.md) | What does a full node do between its start and its first answer? |
+| [A loaded item as one thing](loaded-items.md) | How does a load skip the rules without a second copy of them? It repeats their own decision. |
+| [Resting copies](resting-copies.md) | How does a load go at the pace of its best two machines? The third search copy rests. |
+| [Closed loads](closed-loads.md) | When does building once pay? Only if the builder does no staging. |
+| [One backlog](one-backlog.md) | What holds writes back? One ledger, whose limits follow the machine. |
+| [Several nodes on a machine](processes.md) | How is a large machine used? |
+| [Slow nodes](slow-nodes.md) | Which nodes are slow? Those whose cores others take. |
+| [Repairs on a full fleet](repairs-on-a-full-fleet.md) | Where do a lost machine's copies go? |
+| [Sharing searches](sharing-searches.md) | How do cheap searches pass a flood? By key and by measured cost. |
+| [Collections](collections.md) | How does a cluster hold several kinds of item? It runs its services once for each. |
+| [Query trees](query-trees.md) | How do one engine and two APIs serve trees, aggregations and points? |
+| [Dropping level 3](dropping-level-3.md) | What went with the nodes of 0.5.0, and how do their folders still open? |
 | **The rules behind the fixes of 0.7.0** | |
 | [The list of known settings](list-of-known-settings.md) | Which of Debezium's settings and tables are accepted? Only those known to give right answers. |
 | [The comparison with the database](comparison-with-the-database.md) | How is a change found that never reached its topic? By reading the table, for good. |

@@ -67,3 +67,6 @@ Five of 4,220 tests failed while eight other jobs used the same cores.
 
 `AuditTest` once counted 6,022 of its 8,000 rows. A wait for the cut was the wrong cure, since an audit reads staging. A model that had not written that wait
 reproduced a short count: the test ignored its load's answer, which had `unavailable` lines. It uses `Caller.load` too.
+
+`ConsoleTest.jobsStayScrolledWhileOneFailsWithItsReason` failed once on a machine with a load average of 200. The page kept refreshing, and never showed the job's second report, whose answer the test had ignored.
+That the node refused it for the moment is a guess. The test now sends a report again after a 429 or a 5xx, as an importer does, and prints any other refusal.

@@ -37,3 +37,23 @@ Two things are left. The way that 128 shards would take doubles the messages, an
 ## The first minute, on 75 machines
 
 **The question.** Does the ahead-of-time cache, with the compiler behind searches, end the refusals after a load and after a restart of all? And do the later changes to the way for 128 shards save its messages?
+
+**The result: it does not.** The fleet had 26 million items, passed every check, and took 30 core-hours. The way for 128 shards had not changed, so it was not tried again.
+The load was closed, and reached 370,000 items a second. Its items were in after 107 s, the cluster opened after 141 s, and all copies were whole after 166 s.
+
+| Seconds of traffic | A search: median; p99, ms | Refused | Freshness: median; p99 | Cores busy |
+|---|---|---|---|---|
+| After the load (`736c42f0`): 0 to 20 | 150; 3,000 | 30% | 340; 5,200 | 106 |
+| 20 to 60 | 55; 160 | None | 150; 400 | 78 |
+| 60 to 120 | 45; 115 | None | 121; 250 | 72 |
+| After a kill of all (`59a9360b`), which were all ready after about 32 s: 0 to 20 | 500 to 1,700; 1,600 to 4,300 | 18% | 840; 1,600 | 126 |
+| 20 to 40 | 138; 445 | None | 285; 790 | 118 |
+| 40 to 60 | 74; 181 | None | 169; 310 | 100 |
+
+Each cell is about the middle of three load machines' figures. **The first seconds were worse than after an open load,** in which every node had practised ranking. Here two of each three had no index until the end.
+A few cold hubs took up to a second for a call, and refused most of what was refused. One change took 5.3 s.
+
+## The working fleet
+
+**The question.** Does the fleet of 75 meet its musts with 100 million items, in the eight minutes from the end of its load? Does a long load's rehearsal, now in a fleet's shape, warm it?
+The run also rehearses the later steps of the run at full size: twice the searches, a results page, a frozen machine and a zone that is cut off.

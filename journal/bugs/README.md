@@ -51,6 +51,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 1 | [copy-needs-room-for-two-stores](copy-needs-room-for-two-stores.md) | A node whose disk was half full never caught up after a restart: each copy filled the disk, was thrown away, and began again. |
 | 1 | [correction-serves-deleted-item](correction-serves-deleted-item.md) | After a corrected import, an item that the stream had deleted was served with the file's older row. |
 | 1 | [csv-json-list-becomes-one-keyword](csv-json-list-becomes-one-keyword.md) | In CSV, a JSON list was taken for one keyword unless it began with `["`, so a blocked item was served. |
+| 1 | [cut-after-recovery-is-shut-out](cut-after-recovery-is-shut-out.md) | After `freshet recover`, a cut that began anew was never readable, so a new collection answered no search, and a split to a 33rd shard would have stopped all searches. |
 | 1 | [cut-link-lifts-room-limits](cut-link-lifts-room-limits.md) | With the link cut between a shard's leader and its only search node, writes were taken with no regard to that node's heap. |
 | 1 | [cut-link-to-assembler](cut-link-to-assembler.md) | With separate assemblers, one cut link stopped a shard's changes from becoming searchable. |
 | 1 | [cut-link-to-control-leader](cut-link-to-control-leader.md) | One cut link, to the control leader, stopped a shard's changes from ever becoming searchable. |
@@ -258,6 +259,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [audit-repair-tears-a-transaction](audit-repair-tears-a-transaction.md) | While the audit repaired an item's children, a child's delete could show before the rest of its transaction. |
 | 2 | [avro-times-misread-in-unions](avro-times-misread-in-unions.md) | Avro's dates and times lost their types inside a union of several branches, or a map. |
 | 2 | [backup-of-half-restored-cluster](backup-of-half-restored-cluster.md) | `backup` succeeded on a cluster that a restore was still loading, and that point restored items without their takedowns. |
+| 2 | [backup-restores-dropped-namesake](backup-restores-dropped-namesake.md) | After a collection was dropped and made again, its backups failed, and a restore of the folder served the dropped one's items under that name. |
 | 2 | [base64-decimal-read-as-digits](base64-decimal-read-as-digits.md) | Without schemas, a negative decimal of Debezium's whose base64 was all digits was read as that number. |
 | 2 | [block-in-same-transaction](block-in-same-transaction.md) | Items and their region blocks committed in one transaction, yet the items were served without the blocks for a while. |
 | 2 | [blocking-snapshot-cancels-earlier-sweep](blocking-snapshot-cancels-earlier-sweep.md) | A blocking snapshot in the same backlog cancelled the sweep of a whole one. |
@@ -526,6 +528,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [next-lifes-404-drops-late-takedown](next-lifes-404-drops-late-takedown.md) | If a lookup's 404 for the next item came before the deleted item's takedown, the next item was served. |
 | 2 | [next-lifes-input-lifts-verdict](next-lifes-input-lifts-verdict.md) | The next item's captions were classified, and their verdict served the old item. |
 | 2 | [no-spare-slot-drops-unread-changes](no-spare-slot-drops-unread-changes.md) | With no room to copy its slot, a new epoch dropped unread changes and opened no gap. |
+| 2 | [node-hangs-while-loading-classes](node-hangs-while-loading-classes.md) | A node of two cores could stop for good in its first seconds, while its process lived on. |
 | 2 | [node-on-full-disk-cannot-start](node-on-full-disk-cannot-start.md) | If all three nodes reboot while one disk has no free byte, that node can fail to start, and the two sound nodes then serve nothing until it does or an operator vouches. |
 | 2 | [notices-miss-takedown-of-reused-id](notices-miss-takedown-of-reused-id.md) | `/v1/feed/notices` never named a takedown that arrived between an id's delete and its new creation, although it hid the new item. |
 | 2 | [old-backup-command-spoils-way-back](old-backup-command-spoils-way-back.md) | One more run of an earlier release's `freshet backup`, after the cluster was upgraded, left a folder that that release could no longer restore. |
@@ -681,6 +684,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [seconds-lose-to-milliseconds](seconds-lose-to-milliseconds.md) | Versions in seconds and in milliseconds were compared by size, so an older export won and a later event lost. |
 | 2 | [seq-of-another-life-is-duplicate](seq-of-another-life-is-duplicate.md) | An `add` for another life under a used seq was answered `duplicate`, though it was never applied. |
 | 2 | [serve-stale-reveals-without-yes](serve-stale-reveals-without-yes.md) | `serve_stale` on the group of a `serve` time revealed items, and the plan counted none. |
+| 2 | [shared-group-lets-item-pass-its-takedown](shared-group-lets-item-pass-its-takedown.md) | If two collections or clusters read a topic of takedowns under one `group.id`, the slower one could serve a new item before the takedown of the same transaction. |
 | 2 | [shrunk-item-stays-hidden](shrunk-item-stays-hidden.md) | An item that had been too large for its parent's copy stayed hidden after it shrank, until its parent or its link changed. |
 | 2 | [silent-server-leaves-next-no-time](silent-server-leaves-next-no-time.md) | If the first server of a PostgreSQL URL was silent, the next had a millisecond to accept the connection, so a failover was not followed over a real network. |
 | 2 | [skipped-life-lifts-inherited-ban](skipped-life-lifts-inherited-ban.md) | An early child of a life that was then skipped lifted the ban of an earlier life's child. No release had this. |
@@ -755,6 +759,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [two-swaps-delete-live-items](two-swaps-delete-live-items.md) | If two tables took turns under the mapped name while Freshet was stopped, reloading the idle one deleted the live items, with what other writers had given them. |
 | 2 | [two-tables-with-equal-ids-overwrite](two-tables-with-equal-ids-overwrite.md) | Two Debezium tables with equal ids replaced and deleted each other's items. |
 | 2 | [unasked-item-stays-hidden](unasked-item-stays-hidden.md) | A new item that was withheld until its lookup answered stayed hidden for good, because its hold had the stamp of the hold for other spellings. |
+| 2 | [unborn-shard-blocks-recovery](unborn-shard-blocks-recovery.md) | If the control group was lost just after a collection was made, `freshet recover` refused for good, because the new shard had no leader. |
 | 2 | [uncommitted-state-flashes](uncommitted-state-flashes.md) | A row that a transaction inserted and then hid was served for a moment in its first state, which the database never committed. |
 | 2 | [undated-export-ends-gap](undated-export-ends-gap.md) | An `import --complete` without a fence counts as exported when the command starts, so an older file ends a gap whose takedowns it lacks. |
 | 2 | [unfenced-export-ends-gap](unfenced-export-ends-gap.md) | A copied old export ended a gap, and with `--yes` withdrew later live writes. |
@@ -833,6 +838,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
 | 3 | [console-misleads](console-misleads.md) | The console gave a restart's time as an arrival, blamed the node for a mistyped key or a `%`, kept its map green beside problems, and could not explain the id `..`. |
 | 3 | [correction-across-split](correction-across-split.md) | A live correction of an owed or withdrawn group was refused under a fence from before a split. |
+| 3 | [costly-flood-refuses-cheap-searches](costly-flood-refuses-cheap-searches.md) | One client's flood of costly searches got other clients' cheap ones refused, or delayed by seconds. |
 | 3 | [counts-earn-room-for-title-edits](counts-earn-room-for-title-edits.md) | After a flood of new counts, a burst of title edits in the same group delayed a takedown by 13 to 15 s. |
 | 3 | [credentials-renewal-makes-unusable-folder](credentials-renewal-makes-unusable-folder.md) | Renewing the certificate after `node/` was moved to the nodes reported success, and made a folder that no node starts with. |
 | 3 | [csv-braces-no-flag](csv-braces-no-flag.md) | A CSV file with keywords such as `{GUID}` beside a column of `a|b` lists is refused under every flag that reads those lists, though 0.3.0 imports it. |
@@ -940,6 +946,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [reloaded-blocks-outlive-their-delete](reloaded-blocks-outlive-their-delete.md) | Reloading a table of blocks under new keys paused the source, and a later delete lifted nothing. |
 | 3 | [removed-group-lists-debts-without-inputs](removed-group-lists-debts-without-inputs.md) | A deriver that had not yet heard of its group's removal was given that group's debts with no inputs. |
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
+| 3 | [renamed-column-closes-searches](renamed-column-closes-searches.md) | Renaming a PostgreSQL column that hides nothing closed all searches until its table had been read again. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
 | 3 | [resent-letter-restarts-its-connector](resent-letter-restarts-its-connector.md) | If a shard's leader died while a dead letter was on its way there, the letter's connector failed, and began again at its checkpoint. Nothing was lost, but its changes came later. |

@@ -8,8 +8,10 @@ import io.freshet.cli.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -195,15 +197,26 @@ class ConsoleTest {
 
   @Test
   void jobsStayScrolledWhileOneFailsWithItsReason() throws IOException {
-    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1200}");
+    reportJob("{'group':'quality','rows':1200}");
     open("jobs", PHONE);
     browser.await("1,200");
     browser.run("document.querySelector('section').scrollLeft = 150");
-    node.send("PUT", "/v1/jobs/nightly", "{'group':'quality','rows':1300,'error':'<b>cut short'}");
+    reportJob("{'group':'quality','rows':1300,'error':'<b>cut short'}");
     browser.await("1,300");
     assertThat(browser.run("return document.querySelector('section').scrollLeft")).isEqualTo(150L);
     assertThat(browser.texts("main td")).contains("failed", "<b>cut short");
     assertFits("jobs", PHONE);
+  }
+
+  /** As an importer does, it sends a report again that the node could not take just then. */
+  private static void reportJob(String report) {
+    Caller.Answer answer =
+        Awaitility.await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> node.send("PUT", "/v1/jobs/nightly", report),
+                sent -> sent.status() != 429 && sent.status() < 500);
+    assertThat(answer.status()).as(answer.body()).isEqualTo(200);
   }
 
   @Test
