@@ -8,9 +8,11 @@ import io.freshet.model.ItemId;
 import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.index.SearchView;
+import io.freshet.search.query.aggregate.Summary;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.statistics.WordTable;
+import io.freshet.search.query.wire.Aggregation;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.WordCounts;
@@ -117,6 +119,52 @@ class SearchMemoryTest {
         .hasMessageContaining("1/32 of a node's heap");
     for (int again = 0; again < 5; again++) {
       assertThat(TestCluster.ids(cluster.search("{" + sort + ",'offset':90}"))).hasSize(10);
+    }
+  }
+
+  @Test
+  void bucketsWhoseTableHasNoRoomAreTheSameWithoutIt() throws IOException {
+    load(
+        1500,
+        _ ->
+            Map.of(
+                "tags.tags",
+                some(3, () -> random.nextInt(1 + random.nextInt(3000)) + "é".repeat(500))));
+    String request =
+        "{'limit':0,'aggregations':{'a':{'values':'tags.tags','size':3,'aggregations':{'b':{'values':'tags.tags','include':{'prefix':'1'}},'c':{'stats':'tags.tags'}}}}}";
+    List<Aggregation> asked =
+        RequestParser.parse(TestCluster.json(request), TestCluster.CONFIGURATION)
+            .search()
+            .getAggregationsList();
+    QueryReply withoutTable =
+        rank(new IndexRanker(new MemoryBudget(SMALL_HEAP, System::nanoTime)), request);
+    assertThat(view(0).keywords(new FieldRef(2, 0)).numberLimit())
+        .as("no table was filled")
+        .isLessThan(200);
+    QueryReply withTable =
+        rank(new IndexRanker(new MemoryBudget(LARGE_HEAP, System::nanoTime)), request);
+
+    assertThat(withTable.getTallies(0).getInner(0).getBuckets(0).getInnerCount()).isEqualTo(2);
+    assertThat(Summary.of(asked, withoutTable.getTalliesList()))
+        .isEqualTo(Summary.of(asked, withTable.getTalliesList()));
+  }
+
+  @Test
+  void bucketsAndTreesPastTheirShareOfTheHeapAreRefusedAndGiveItBack() throws IOException {
+    load(700, item -> Map.of("catalog.category", item + "x".repeat(8000), "catalog.title", "kite"));
+    Ranker ranker = new IndexRanker(new MemoryBudget(SMALL_HEAP, System::nanoTime));
+    IntFunction<String> tree =
+        leaves ->
+            "{'query':{'any':[" + "{'words':'kite','in':'catalog.title'},".repeat(leaves) + "{}]}}";
+
+    for (int again = 0; again < 5; again++) {
+      for (String request :
+          List.of(
+              "{'aggregations':{'a':{'values':'catalog.category','order':{'by':'key'}}}}",
+              tree.apply(1000))) {
+        assertThatThrownBy(() -> rank(ranker, request)).hasMessage("TOO_LARGE");
+      }
+      assertThat(rank(ranker, tree.apply(100)).getHitsCount()).isEqualTo(10);
     }
   }
 

@@ -24,7 +24,6 @@ import io.freshet.search.query.wire.KeywordRange;
 import io.freshet.search.query.wire.NumberRange;
 import io.freshet.search.query.wire.NumberSet;
 import io.freshet.search.query.wire.Query;
-import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SomeChild;
 import io.freshet.search.query.wire.TextPattern;
@@ -62,8 +61,6 @@ final class FilterConditions {
   /** A search without trees may have so many, in its filter and its boosts, whatever the heap. */
   private static final int FREE_CONDITIONS = 600;
 
-  private static final long BYTES_OF_A_STEP = 4 << 20;
-
   private final List<DependentGroup> dependents;
   private final Deadline deadline;
   private final SegmentCache cache;
@@ -73,7 +70,6 @@ final class FilterConditions {
   private final long bytesOfACondition;
 
   private int conditions;
-  private long uncountedBytes;
 
   private final Supplier<QueryTree> trees;
 
@@ -90,21 +86,6 @@ final class FilterConditions {
     memory = shards.memory();
     bytesOfACondition = shards.segments().stream().mapToLong(Segment::maxDoc).sum() / Byte.SIZE;
     trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
-  }
-
-  /**
-   * Counts heap that a large tree takes, a step at a time.
-   *
-   * @throws RefusedException if the search may not have it
-   */
-  void take(long bytes) {
-    uncountedBytes += bytes;
-    if (uncountedBytes > BYTES_OF_A_STEP) {
-      if (!memory.tryList(uncountedBytes)) {
-        throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
-      }
-      uncountedBytes = 0;
-    }
   }
 
   QueryTree.Node scoring(Query query) {
@@ -245,7 +226,7 @@ final class FilterConditions {
   }
 
   private Condition numbers(FieldId field, LongPredicate test) {
-    take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    memory.takeForTree(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
     Map<Integer, SweepingTest> byShard = new HashMap<>();
     return segment ->
         byShard
@@ -327,7 +308,7 @@ final class FilterConditions {
   }
 
   private Condition passing(ItemFilter filter) {
-    take(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    memory.takeForTree(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
     return passing(isBesideIds ? filter.fleeting() : filter, deadline);
   }
 

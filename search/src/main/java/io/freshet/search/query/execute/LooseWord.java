@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableIntArray;
-import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.Postings;
 import io.freshet.search.index.terms.Term;
@@ -13,7 +12,6 @@ import io.freshet.search.index.terms.TermList;
 import io.freshet.search.query.request.Typos;
 import io.freshet.search.query.tree.Patterns;
 import io.freshet.search.query.wire.Clause;
-import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.TextPattern;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,9 +116,7 @@ final class LooseWord {
   /** It may leave out docs that the search's filter rules out. */
   Spellings in(Occurrences.Reader reader) {
     Spellings found = foundIn(reader);
-    if (!reader.query.mayKeep(found.docs == null ? 0 : BestOfTerms.bytes(found.docs))) {
-      throw new RefusedException(QueryReply.Refusal.TOO_LARGE);
-    }
+    reader.query.keep(found.docs);
     return found;
   }
 

@@ -75,7 +75,8 @@ abstract class Occurrences {
               query.testsFewMatches ? 0 : 1,
               () -> spans(fields).narrow(term, query.deadline::check),
               BestOfTerms::bytes);
-      return narrowed != null && query.mayKeep(BestOfTerms.bytes(narrowed)) ? narrowed : null;
+      query.keep(narrowed);
+      return narrowed;
     }
 
     /** So many docs were tested for want of {@link #narrow}. */

@@ -85,7 +85,7 @@ final class QueryTree {
                 + Math.min(query.getBranches().getLeast(), query.getBranches().getAnyCount())
                 + (query.getWords().getAny() ? query.getWords().getLeast() : 0);
     return segment -> {
-      filters.take(windows * Long.BYTES * DocSet.WINDOW_LONGS);
+      shards.memory().takeForTree(windows * Long.BYTES * DocSet.WINDOW_LONGS);
       return Scorers.weighted(node.in(segment), query.getWeight());
     };
   }

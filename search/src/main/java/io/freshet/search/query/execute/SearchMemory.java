@@ -3,12 +3,15 @@ package io.freshet.search.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the heap that a node's running searches hold. Any thread may call. */
 public final class SearchMemory {
@@ -23,6 +26,11 @@ public final class SearchMemory {
   /** How many searches can each list as many completions as they may. */
   private static final int LISTS_AT_ONCE = 3;
 
+  /** How many searches can each have as large a tree as they may. */
+  private static final int TREES_AT_ONCE = 2;
+
+  private static final long BYTES_OF_TREES_AT_ONCE = 1 << 20;
+
   private static final class Shared {
     long bytes;
     int users;
@@ -30,16 +38,20 @@ public final class SearchMemory {
 
   private final MemoryBudget budget;
   private final long tableLimit;
+  private final long treeLimit;
   private final long rankingLimit;
   private final long limitOfAllRankings;
   private final Map<Object, Shared> shared = new HashMap<>();
   private long tableBytes;
   private long rankingBytes;
+  private long treeBytes;
 
   public SearchMemory(MemoryBudget budget) {
     this.budget = budget;
     long heapBytes = budget.heapBytes();
     tableLimit = HeapShare.SEARCH_TABLES.of(heapBytes);
+    // Most of what a tree holds is in the cache too, and so takes no further heap.
+    treeLimit = Math.max(LEAST_RANKING_LIMIT, HeapShare.SEARCH_CACHE.of(heapBytes));
     rankingLimit =
         Math.clamp(HeapShare.RANKINGS.of(heapBytes) / 2, LEAST_RANKING_LIMIT, MOST_RANKING_LIMIT);
     limitOfAllRankings = Math.max(2 * rankingLimit, HeapShare.RANKINGS.of(heapBytes));
@@ -54,6 +66,9 @@ public final class SearchMemory {
     private final Map<Object, Boolean> tables = new HashMap<>();
     private long listed;
     private long ranked;
+    private long ofTrees;
+    private long uncountedOfTrees;
+    private @Nullable Set<Object> keptByTrees;
 
     private Claim() {}
 
@@ -70,6 +85,35 @@ public final class SearchMemory {
         }
         return fits;
       }
+    }
+
+    /** As {@link #takeForTree}, for a list that several leaves may share. */
+    void keepForTree(Object list, long bytes) {
+      keptByTrees = keptByTrees == null ? Sets.newIdentityHashSet() : keptByTrees;
+      takeForTree(keptByTrees.add(list) ? bytes : 0);
+    }
+
+    /**
+     * Counts more of what its trees hold. Whether a tree is too large depends on no other search.
+     *
+     * @throws RefusedException if they may not hold that, or not now
+     */
+    void takeForTree(long bytes) {
+      uncountedOfTrees += bytes;
+      if (uncountedOfTrees < BYTES_OF_TREES_AT_ONCE) {
+        return;
+      }
+      if (ofTrees + uncountedOfTrees > treeLimit) {
+        throw new RefusedException(Refusal.TOO_LARGE);
+      }
+      synchronized (SearchMemory.this) {
+        if (treeBytes + uncountedOfTrees > TREES_AT_ONCE * treeLimit) {
+          throw new RefusedException(Refusal.BUSY);
+        }
+        treeBytes += uncountedOfTrees;
+      }
+      ofTrees += uncountedOfTrees;
+      uncountedOfTrees = 0;
     }
 
     /** Whether there is room for the field's table. Searches that use one table count it once. */
@@ -119,10 +163,11 @@ public final class SearchMemory {
 
     @Override
     public void close() {
-      if (listed + ranked == 0 && tables.isEmpty()) {
+      if (listed + ranked + ofTrees == 0 && tables.isEmpty()) {
         return;
       }
       synchronized (SearchMemory.this) {
+        treeBytes -= ofTrees;
         tableBytes -= listed;
         budget.repay(HeapShare.SEARCH_TABLES, listed);
         rankingBytes -= ranked;

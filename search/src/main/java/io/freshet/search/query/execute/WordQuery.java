@@ -2,9 +2,11 @@ package io.freshet.search.query.execute;
 
 import com.google.common.base.Ascii;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
 import io.freshet.search.index.terms.FieldSpans;
 import io.freshet.search.index.terms.Term;
+import io.freshet.search.index.terms.WeightedDocs;
 import io.freshet.search.index.terms.WholeFields;
 import io.freshet.search.query.request.Forms;
 import io.freshet.search.query.wire.Clause;
@@ -36,7 +38,6 @@ final class WordQuery {
   private static final double WHOLE_FIELD_SHARE = 2;
 
   private static final int MOST_TOUCHED = 16;
-  private static final int UNCOUNTED_BYTES = 1024;
 
   /**
    * One way to meet a clause: a word, a phrase, or the words that are like one.
@@ -242,9 +243,11 @@ final class WordQuery {
     return fresh;
   }
 
-  /** Whether it may keep a list of docs that takes so many bytes. */
-  boolean mayKeep(long bytes) {
-    return !isOneOfMany || bytes <= UNCOUNTED_BYTES || memory.tryList(bytes);
+  /** Counts a list that it keeps, if it is a leaf. */
+  void keep(@Nullable WeightedDocs list) {
+    if (isOneOfMany && list != null) {
+      memory.keepForTree(list, BestOfTerms.bytes(list));
+    }
   }
 
   /** No doc's words score as much. */
