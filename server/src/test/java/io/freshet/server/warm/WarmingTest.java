@@ -168,7 +168,7 @@ class WarmingTest {
 
       assertThat(next()).isEqualTo(Warmth.WARMING);
       // The other gateways are ready, so it takes only a few requests.
-      assertThatThrownBy(() -> IntStream.range(0, 10_000).forEach(_ -> warming.admit()))
+      assertThatThrownBy(() -> IntStream.range(0, 300).forEach(_ -> warming.admit()))
           .isInstanceOf(UnavailableException.class);
       assertThat(warming.problems()).isNotEmpty();
       assertThat(next()).isEqualTo(Warmth.READY);
