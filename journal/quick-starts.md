@@ -49,6 +49,10 @@ One node with 2.4 million items took 850 searches and 800 changes a second from 
 So the cache alone does not make a node fit for its share. A warming node now answers 100 requests a second once its indexes are open, and a load balancer sends the rest when it is ready.
 In a cluster of four shards or more, the throwaway cluster has four nodes and one search copy, so that hubs are rehearsed too. What that gains on a fleet was not measured.
 
+On 75 real machines, before that change, 30% of the searches were refused in the first 20 s after a load, and 18% after a restart of all. The logs showed that every role had rehearsed beside the load, but for only 20 s, and copies that came from a peer had never been searched.
+So a fleet now rehearses for up to two minutes beside a load, and for 25 s when all its nodes start together, and a node begins to practise within a second of its copy's opening. None of the three has been timed.
+That practice makes at most 16 searches a second, since more would count as real traffic and end it. It should be told apart from real traffic, and then be faster.
+
 ## Full nodes
 
 `bin/time-starts` ran three nodes of two cores on a quiet machine of 32, with 7.1 million items, 2,500 searches, 800 changes and 2,000 bulk rows a second. The page cache was never short. The build was `52bfff5f`, and each row is one run.

@@ -30,6 +30,7 @@ final class LoadPractice {
   private static final int REST_PER_SEARCH = 15;
 
   private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(15);
+  private static final Duration BETWEEN_LOOKS_FOR_A_COPY = Duration.ofSeconds(1);
 
   private static final double IDLE_CORES = 0.4;
 
@@ -77,13 +78,29 @@ final class LoadPractice {
       rehearseOnceInALongLoad(load);
       long began = System.nanoTime();
       long cpuBefore = Warming.cpuNanos();
-      if (shard.isPresent() && mayPractise() && load.callsForPractice(isIdle)) {
-        searches += searchUntilNextLook(Sample.of(backend, shard.get()));
+      boolean hasJustOpened = false;
+      if (shard.isEmpty()) {
+        hasJustOpened = awaitOwnShard();
+      } else if (mayPractise() && load.callsForPractice(isIdle)) {
+        searches += searchUntilNextLook(Sample.of(backend, shard.get()), load.isGrowing());
       } else {
         Thread.sleep(BETWEEN_LOOKS);
       }
-      isIdle = Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
+      // A copy that came from a peer at the end of a load has never been searched, and soon will
+      // be.
+      isIdle =
+          hasJustOpened
+              || Warming.cpuNanos() - cpuBefore < IDLE_CORES * (System.nanoTime() - began);
     }
+  }
+
+  /** Waits until the next look at most, and says whether the node can search a shard by now. */
+  private boolean awaitOwnShard() throws InterruptedException {
+    long end = System.nanoTime() + BETWEEN_LOOKS.toNanos();
+    do {
+      Thread.sleep(BETWEEN_LOOKS_FOR_A_COPY);
+    } while (ownShard().isEmpty() && System.nanoTime() - end < 0);
+    return ownShard().isPresent();
   }
 
   private void rehearseOnceInALongLoad(LoadWatch load) {
@@ -98,7 +115,7 @@ final class LoadPractice {
     }
   }
 
-  private int searchUntilNextLook(Sample sample) throws InterruptedException {
+  private int searchUntilNextLook(Sample sample, boolean isGrowing) throws InterruptedException {
     SampleSearches searches = new SampleSearches(sample, new SplittableRandom());
     long end = System.nanoTime() + BETWEEN_LOOKS.toNanos();
     int made = 0;
@@ -107,7 +124,8 @@ final class LoadPractice {
       backend
           .attempt(backend.queries().searchOwnShards(searches.nextCheap(), loading.get().behind()))
           .join();
-      Thread.sleep(BETWEEN_SEARCHES.plusNanos(REST_PER_SEARCH * (System.nanoTime() - began)));
+      int rest = isGrowing ? REST_PER_SEARCH : 1;
+      Thread.sleep(BETWEEN_SEARCHES.plusNanos(rest * (System.nanoTime() - began)));
     }
     return made;
   }

@@ -22,6 +22,10 @@ final class LoadWatch {
     growingLooks = 0;
   }
 
+  boolean isGrowing() {
+    return growingLooks > 0;
+  }
+
   boolean isInALongLoad() {
     return growingLooks >= LOOKS_OF_A_LONG_LOAD;
   }

@@ -61,6 +61,12 @@ public final class Warming implements WarmUp, AutoCloseable {
   /** With the cache the compiler knows what is hot, and has done the most urgent part by then. */
   private static final Duration LONGEST_WITH_THE_CACHE = Duration.ofSeconds(9);
 
+  /**
+   * When a whole fleet starts, no warm node can stand in for a cold hub. Clients that do not wait
+   * are answered meanwhile.
+   */
+  private static final Duration LONGEST_WHEN_A_FLEET_STARTS = Duration.ofSeconds(25);
+
   /** Code that is not compiled yet answers so many in time, beside a rehearsal. */
   private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
 
@@ -216,9 +222,7 @@ public final class Warming implements WarmUp, AutoCloseable {
       awaitCopies(copies -> copies.opening() == 0);
       hasOpenedIndexes = true;
       Thread rehearsing = once.get();
-      var _ =
-          rehearsing.join(
-              plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime())));
+      var _ = rehearsing.join(timeToRehearse(plan));
       timeIsUp.set(true);
       // On a busy machine a rehearsal may be slow to end, and the node does not wait for that.
       var _ = rehearsing.join(CLEARING_UP);
@@ -228,6 +232,15 @@ public final class Warming implements WarmUp, AutoCloseable {
     } finally {
       timeIsUp.set(true);
     }
+  }
+
+  private Duration timeToRehearse(Plan plan) {
+    boolean fleetStarts =
+        Understudy.Shape.like(backend.view().map()) == Understudy.Shape.FLEET
+            && !anotherGatewayIsReady();
+    return plan.hasCache() && fleetStarts
+        ? Comparators.min(plan.longest(), LONGEST_WHEN_A_FLEET_STARTS)
+        : plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
   }
 
   /** It gives up once clients have been let in, since no other gateway is ready for them. */
