@@ -58,10 +58,25 @@ Each row adds to the last. These are single runs on a machine whose speed change
 
 The queue's length is the number of searches that were read while one waited, by the kernel's time of its arrival. That needs no threshold in milliseconds, which a pause would pass too.
 
-BENCH
+### On a quiet machine
+
+`52bfff5f` and `d2d002cb` ran in turn, three times each: one node of two cores with 100,000 items, 800 changes a second, and for 25 s about 16,000 searches a second over 8,000 new TLS connections. Every run passed its checks.
+
+| | Before | After | Must |
+|---|---|---|---|
+| Freshness p99, s | 27.5; 26.5; 26.8 | 2.9; 1.7; 2.9 | 1: **missed** |
+| The slowest change, s | 28.8; 26.6; 27.6 | 9.6; 6.8; 5.6, each in the first second | |
+| The slowest change from the twelfth second on, s | 20.1; 17.8; 17.4 | 0.50; 0.38; 0.40 | |
+| Answered a second | 1,768; 2,767; 3,092 | 1,578; 1,998; 1,777 | 80% of the capacity |
+| Answered a second just before the flood, with 64 at a time | 742; 1,568; 1,767 | 1,404; 1,759; 1,542 | |
+
+The node had no rehearsal and only 46 s of traffic, which was a mistake: it was still compiling, so the last row is far below its capacity, and the share of 80% is **not shown**.
+The new build answers about a third fewer than the old. It spends time on 1,400 refusals a second, where the old made under 300 and let the rest wait in the sockets. It may also shed more than it must.
 
 ## What is left
 
+- The flood's first ten seconds, in which the handshakes fill the HTTP thread. Next: do them on another thread, and warm that code in the rehearsal, which opens few connections.
+- The flood's answers. Next: measure on a warm node, and try a longer queue in the sockets (`SAMPLES_IN_A_FLOOD`) and longer holds. Beware that `bench` needs over a core for the flood, and hides the node's limit if it has only two.
 - A new connection from the flood's own host, opened while the crowd arrives, waits for the handshakes that came after it. Nothing tells it from them before its handshake.
 - A gateway learns a kind's cost by itself. If a flood is spread thinly over hundreds of gateways, only the hubs see that one key asks for too much, and they do not get searches with large pages.
 - A flood with many keys is shared out by key, so it takes as many shares.
