@@ -334,6 +334,11 @@ final class RaftDriver {
     transport.leftOut.wish(voter);
   }
 
+  /** Such a voter could never catch up, so a handover to it would only stop the writes. */
+  boolean isLeftOut(Member voter) {
+    return transport.isLeftOut(voter);
+  }
+
   long matchIndex(Member member) {
     return transport.matchIndex(member);
   }

@@ -188,7 +188,7 @@ final class RaftTransport implements Transport {
   }
 
   /** Only while a majority of others has all that is committed, and it knows who those are. */
-  private boolean isLeftOut(Member member) {
+  boolean isLeftOut(Member member) {
     RaftState state = node.get().state();
     return leftOut.is(member.node())
         && state.isVotingMember(member)

@@ -227,7 +227,7 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
     return raft.voters().stream()
         .filter(voter -> !voter.equals(raft.self()) && raft.isResponsive(voter))
         .filter(voter -> suits.test(voter.node()) && hasRoomToLead(voter.node()))
-        .filter(voter -> !raft.reportsBacklog(voter))
+        .filter(voter -> !raft.reportsBacklog(voter) && !raft.isLeftOut(voter))
         .max(Comparator.comparingLong(raft::matchIndex));
   }
 

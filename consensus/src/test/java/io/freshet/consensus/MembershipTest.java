@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import java.time.Duration;
 import static io.freshet.consensus.TestCluster.GROUP;
 import static io.freshet.consensus.TestCluster.id;
 import static java.time.Duration.ofSeconds;
@@ -85,6 +86,22 @@ class MembershipTest {
     assertThat(cluster.replica(behind).machine()).isNotSameAs(before);
     world.runFor(ofSeconds(1));
     assertThat(cluster.node(behind).environment().disk().list("raft/stores")).hasSize(1);
+  }
+
+  @Test
+  void voterThatIsLeftOutIsNoSuccessorAndCatchesUpOnceTheWishLapses() {
+    NodeId leader = cluster.leader();
+    NodeId leftOut = cluster.followers().getFirst();
+    cluster.replica(leader).leaveOut(leftOut);
+    for (int entry = 0; entry < 250; entry++) {
+      cluster.propose(leader, GROUP, 100);
+      world.runFor(Duration.ofMillis(20));
+    }
+    assertThat(cluster.replica(leader).lagging()).containsExactly(leftOut);
+    assertThat(cluster.replica(leader).transferLeadership(leftOut)).isCompletedExceptionally();
+
+    world.runFor(ofSeconds(10));
+    cluster.assertConverges();
   }
 
   @Test
