@@ -47,15 +47,24 @@ Three nodes had one core each on a crowded machine, with one shard, 1.2 million 
 
 Of the last row's 24 s, the files took 12 and opening them 7 to 10. Opening does not grow with the items.
 
+One run on 75 real machines loaded 26 million items into 25 shards, from three load machines. It reached 15,000 items a second a shard, where an open load of another build and fleet had reached 11,000.
+The items were in after 107 s, the cluster opened at 141 s, and all copies were whole at 166 s. **So with a million items a shard the copying ate the gain:** the open load of 20 million had taken 134 s. The first 20 s of searches afterwards were 30% refused, since two of three nodes had never ranked.
+
+Staging's copy took 17 s for a million items once its source read a page ahead, and 19 s once its receiver also stored a table while gathering the next. On one core a node both ends were short of CPU, so neither step has shown a gain yet.
+
 ## What went wrong
 
 - The builder was taken for dead for 6 s. Another replica began a scan at once, and could not take files afterwards, because it had tried once and had no progress to show. A builder is now waited for, and a rest allows a new try.
 - A voter that was left out never heard of a change of members. It is now left out only once it has that entry.
+- A handover of leadership could choose the voter that was left out, and would have stopped the writes until it ran out of time. That was found by reading.
+- A second index that was begun in a closed load never ended. A tester found that, and such a change is now refused.
 - `freshet cluster` waited for a search before it called a cluster started, and so could not restart one in a closed load.
 
 ## What comes next
 
-- Time it on real machines, and on a fleet. The end then moves 8 GB to each of two machines and 5.5 GB to the third, at 144 and 96 MiB a second at most. Staging's copy goes key by key, one page at a time, and could send its tables as they are.
+- Time 7.1 million items a shard on real machines, and find the size from which closing pays. The million in the manual and in `bench` is from three local nodes, and is too low for a fleet. The end moves 8 GB to each of two machines and 5.5 GB to the third, at 144 and 96 MiB a second at most. Staging's copy goes key by key, one page at a time, and could send its tables as they are.
 - The leader should now be the fullest machine. It decodes each row twice, and builds the records that the builder could make from its own messages.
+- Warm the replicas that have rested before the cluster opens.
+- A restore could build once by a line in `Restoring.buildsOnce`, if its job waited for two copies before it opens.
 - A split's child and a second index are still built on every copy. A child could use `BuilderChoice` as it is, since its planner already waits for all copies. A second index would need its unchanged files linked, and not sent.
 - Traps: `Restoring` now has steps that are no restore, so ask `isRestore`, and never compare with `NO`. A closed load must not skip the gaps that a new source opens.

@@ -27,6 +27,11 @@ Three nodes shared four cores, with one shard and no TLS. Each figure is one run
 
 What is left is flat. On real machines, a follower spent 41% on the index, 16% in its loop, 12% on HTTP and 11% on writing staging's tables, and no method had over 3%. So the next gain came from [not doing the work on every machine](closed-loads.md).
 
+## Through `import`
+
+One run imported a million CSV rows of 33 words into one node in 19 s. The command took 10 µs a row, 6 of them on its one reading thread, and the node took 47. So one command can send about 170,000 rows a second.
+It keeps six batches of at most 1 MiB open, so on a fleet, where a batch takes a second, it should be held to about 25,000. That is arithmetic, and is the next thing to mend. PostgreSQL, long texts, links and children were not timed.
+
 ## Not done
 
 - **Values are still packed on each copy, and again for the index.** Numbering words costs about 3.5 µs each time, and a vector 1 µs. Each store has its own vocabulary, so packing once needs one that goes through the log.

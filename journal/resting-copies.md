@@ -43,5 +43,6 @@ The first version waited two minutes for any source that was slow to send a page
 
 ## Left
 
+- On 75 real machines with 20 million items, one replica rested, about a minute into the load. Another shard stayed at half speed to the end, and why it did not rest is not known.
 - A leader that is only a tenth slower than its followers never rests, though that would pay in a long load. The fifth was chosen by arithmetic.
 - If a second machine turns out slower than the resting one, they do not swap.

@@ -59,7 +59,8 @@ A second index of 7 million items took about 20 minutes under load. Three causes
 
 A second index therefore no longer mends a record that is wrong in the first one. The audit does that.
 
-**The gain is not shown yet.** On four shared cores, with 500,000 items in the page cache and cold nodes, one build took 70 s before and 67 s after. The leader's CPU fell from 104 to 89 s.
+**The gain is not shown at size.** On four shared cores, with 500,000 items in the page cache and cold nodes, one build took 70 s before and 67 s after. The leader's CPU fell from 104 to 89 s.
 Compiling and opening the index twice took most of that time. Neither cause can be seen at that size. In the second run, freshness p99 was 7 s on those starved cores, and the cause was not traced.
+A later build, with 30 s of warming up and a faster opening of indexes, took 41 s and had a freshness p99 of 172 ms.
 
 A new assembler still begins the scan again. The replica could report where its scan stands.

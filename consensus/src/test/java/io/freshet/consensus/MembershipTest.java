@@ -1,6 +1,5 @@
 package io.freshet.consensus;
 
-import java.time.Duration;
 import static io.freshet.consensus.TestCluster.GROUP;
 import static io.freshet.consensus.TestCluster.id;
 import static java.time.Duration.ofSeconds;
@@ -13,6 +12,7 @@ import io.freshet.runtime.NodeId;
 import io.freshet.runtime.rpc.Lane;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;

@@ -478,11 +478,13 @@ public record Configuration(
   private Plan planFor(Configuration read) {
     Configuration target = read.inEraOf(epoch, restoring);
     List<Plan.Step> steps = Differences.between(this, target);
+    boolean needsRebuild = steps.stream().anyMatch(Plan.Step::needsRebuild);
+    if (needsRebuild && restoring.isClosedLoad()) {
+      throw new InvalidInputException(
+          "this change needs a second index, which cannot be built during a closed load; run `freshet load finish` first");
+    }
     return new Plan(
-        steps.stream().anyMatch(Plan.Step::needsRebuild)
-            ? Transition.begin(this, target)
-            : Transition.inPlace(this, target),
-        steps);
+        needsRebuild ? Transition.begin(this, target) : Transition.inPlace(this, target), steps);
   }
 
   /** The same groups and sources at another point of the cluster's history. */

@@ -42,6 +42,7 @@ class ClosedLoadTest {
       assertThat(node.command("load", "begin").exitCode()).isZero();
       String wider = YAML + "  extra: {fields: {year: long}}\n";
       assertThat(node.send("PUT", "/v1/config", wider).status()).isEqualTo(200);
+      assertThat(node.send("POST", "/v1/config/rollback", "").body()).contains("load finish");
       importFile(node, 0);
       Caller.Answer refused = node.get("/v1/items/item-1");
       assertThat(refused.status()).isEqualTo(503);
