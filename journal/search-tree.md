@@ -1,5 +1,7 @@
 # One fixed tree for a fleet's searches, and a bar across shards
 
+The bar is gone, and there are now up to 30 hubs: see [hubs-take-turns.md](hubs-take-turns.md).
+
 ## The problem
 
 On 300 machines a search took 53 messages at 2,000 a second, and 70 at 5,000. A hub fetched its hits directly, a packet for nearly each, so it bore only 250 searches

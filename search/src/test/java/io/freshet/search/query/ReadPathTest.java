@@ -14,7 +14,6 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.TestCluster.Node;
 import io.freshet.search.query.route.Scatter;
-import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
@@ -297,19 +296,8 @@ class ReadPathTest {
     cluster.declareWarming(cold.process.id());
     searchEvery(Duration.ofMillis(20), 10);
     cluster.declareReady(cold.process.id());
-    List<Network.Message> rankings = new ArrayList<>();
-    cluster
-        .world
-        .network()
-        .observe(message -> {
-          if (message.to().equals(cold.process.id())
-              && message.body() instanceof QueryRequest call
-              && call.hasRank()) {
-            rankings.add(message);
-          }
-        });
     searchEvery(Duration.ofMillis(20), 500);
-    assertThat(rankings).hasSizeBetween(40, 250);
+    assertThat(steps(cold, "serve").count()).isBetween(40L, 250L);
   }
 
   @Test

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * then. A relay, a hub, a zone and a replica fail in turn.
  */
 final class UnevenScript {
+  private static final int MOST_SHARDS_WITHOUT_RELAYS = 40;
   private static final double SEARCHES = 5000;
   private static final double CHANGES_A_NODE = 20;
   private static final Duration RANKING = Duration.ofNanos(350_000);
@@ -93,7 +94,7 @@ final class UnevenScript {
     referee.tell("the searches are steady");
     watch(3, WITHOUT_A_MACHINE);
 
-    boolean hasRelays = !callsOf(Scatter.RELAY.name()).isEmpty();
+    boolean hasRelays = cluster.shards() > MOST_SHARDS_WITHOUT_RELAYS;
     String busiest = (hasRelays ? Scatter.RELAY : Scatter.QUERY).name();
     freeze(hasRelays ? "a relay" : "a replica", List.of(mostAsked(busiest)), WITHOUT_A_MACHINE);
     freeze("a hub", List.of(mostAsked(Hub.SEARCH.name())), WITHOUT_A_MACHINE);

@@ -46,6 +46,10 @@ final class SearchNode {
 
   private static final long SURVEY_PERIOD_NANOS = Duration.ofSeconds(12).toNanos();
   private static final long LATENESS_LASTS_NANOS = Duration.ofMinutes(4).toNanos();
+
+  /** A cold node may work so long on a call that nobody waits for any more. */
+  private static final Duration TIME_TO_WARM = Duration.ofMillis(50);
+
   private static final Duration COLD_FOR = Duration.ofMinutes(1);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
@@ -185,7 +189,22 @@ final class SearchNode {
         probeIfQuietFor(Duration.ofNanos(took));
       }
     });
-    return Futures.cancelling(call, learnt);
+    Futures.cancelling(call, learnt);
+    return coldNanos(sent) > 0 && isOneOfMany.getAsBoolean()
+        ? cancellingLate(learnt, sent)
+        : learnt;
+  }
+
+  /** A cold node loses to every early hedge, and would never warm if that ended its calls. */
+  private <T> CompletableFuture<T> cancellingLate(CompletableFuture<T> call, long sentNanos) {
+    CompletableFuture<T> result = call.copy();
+    result.whenComplete((_, _) -> {
+      if (result.isCancelled()) {
+        long left = sentNanos + TIME_TO_WARM.toNanos() - loop.nanoTime();
+        loop.schedule(Duration.ofNanos(Math.max(0, left)), () -> call.cancel(false));
+      }
+    });
+    return result;
   }
 
   /** Has the node put a question to others. That time is kept apart from its own calls'. */
