@@ -139,9 +139,6 @@ public record Backend(
       throw new UnavailableException(CLOSED_FOR_A_LOAD);
     }
     ClusterMap map = view.map();
-    if (map != null && map.configuration() == null) {
-      throw new UnavailableException(UNCONFIGURED);
-    }
     Gap gap = map == null ? null : map.closingGap();
     if (gap != null && !gap.kind().isFirstRead()) {
       throw new UnavailableException(closedBy(gap));
