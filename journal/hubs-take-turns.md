@@ -88,7 +88,9 @@ A caller adds six times that to the time of its own recent calls, and asks unuse
 
 ## What is left, and the traps
 
-- **A frozen zone fails `uneven` on 300 nodes** (seed 1): 5,987 searches failed in 3 s, and the slowest took 2.5 s. Mend this first.
+- **A frozen zone fails `uneven` wherever there are relays. Mend this first.** With seed 1, 1,119 searches were refused in 3 s on 123 nodes, and 5,987 failed on 300. The slowest took 2.2 and 2.5 s, against a limit of 1.5. No answer was wrong, and 78 nodes pass.
+  The earlier design [passed on 192 nodes](searches-in-a-fault.md), so this is probably a step back. On 123 nodes the hubs refused, after calls to some shards had grown to 200 to 400 ms.
+  Three guesses are untested. Hubs and relays now lie on many more shards, also on those that have no core to spare without a zone. Hundreds of relays must each find the frozen nodes. And a hedge for a relay costs all its calls, which the budget cannot pay for a third of the relays.
 - **The first half minute refuses searches** on real machines, after a load and after a restart. Hubs are spared the ranking, so they are the coldest replicas, and they were among the slowest to serve a hedge. The simulator's nodes are all warm here.
 - Without a fault, `uneven` on 300 nodes had a p99 of 102 ms. Its slowest search took 427 ms beside a frozen relay, and 348 beside a frozen hub. On 78 nodes a frozen zone cost 944 ms.
 - Sockets and TLS are still on the loop, and a search's fixed cost on a node is untouched.
