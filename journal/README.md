@@ -22,6 +22,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [Several nodes on a machine](processes.md) | How is a large machine used? |
 | [Slow nodes](slow-nodes.md) | Which nodes are slow? Those whose cores others take. |
 | [Repairs on a full fleet](repairs-on-a-full-fleet.md) | Where do a lost machine's copies go? |
+| [What a lost machine costs](what-a-lost-machine-costs.md) | Can a failover be shorter? Not without deposing leaders that only stall. |
 | [Sharing searches](sharing-searches.md) | How do cheap searches pass a flood? By key and by measured cost. |
 | [Collections](collections.md) | How does a cluster hold several kinds of item? It runs its services once for each. |
 | [Query trees](query-trees.md) | How do one engine and two APIs serve trees, aggregations and points? |

@@ -38,3 +38,7 @@ One run of all 383 scripts, on builds from the middle of the work on 0.6.0, gave
 | `mysql-resent-delete-hides-item` | Searches wait for a first read |
 | `one-damaged-record-drops-every-copy` | It waits for a lone builder, which no longer exists |
 | `snapshot-starts-over-for-ever`, `late-after-first-load` | Too few idle cores |
+
+A model that wrote none of 0.7.0's eight changed copies has read them, and found their final checks unchanged. `rollback-refused-during-upgrade` now needs a copy too, which patches the launcher's new class path.
+On successive builds of 0.7.0, 229 cases ran, and 219 were right. Two of the others are refusals that are the fix, and two show their bug only with `unchecked: true`. `joining-by-the-page` ended at once, for a reason that nobody has looked at.
+About 210 have not run, among them all of `writes`, `postgres`, `history` and `schema`.

@@ -7,7 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-
+| 3 | [frozen-zone-refuses-searches-with-relays](frozen-zone-refuses-searches-with-relays.md) | While a zone is frozen, a fleet that is large enough for relays refuses searches for about 3 s, and answers others after over 2 s. | Its file names it |
 
 ## Limits
 
