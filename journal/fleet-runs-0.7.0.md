@@ -57,3 +57,15 @@ A few cold hubs took up to a second for a call, and refused most of what was ref
 
 **The question.** Does the fleet of 75 meet its musts with 100 million items, in the eight minutes from the end of its load? Does a long load's rehearsal, now in a fleet's shape, warm it?
 The run also rehearses the later steps of the run at full size: twice the searches, a results page, a frozen machine and a zone that is cut off.
+
+**The result** is in [the manual](../docs/sizing.md#a-fleet-of-75-machines). Every check passed, with the final state on 30,000 items, and the run took 68 core-hours.
+Against 0.6.0's 232 and 652 ms, freshness was 127 and 418. Against its 82 and 258 ms, a search took 51 and 288. So the medians are within 6% of their musts, and **the search's p99 is 2.2 times its must, and no better than before.**
+
+- **The load** reached 540,000 items a second, or 21,600 a shard. Its items were in after 287 s, the cluster opened after 354 s, and all copies were whole after 438 s.
+- **The long rehearsal helped.** In the first minute the compiler took 7 cores, where it had taken 21 to 25. The gateways refused searches in that minute, and next to none after it. The slowest search of the first 20 s still took 2.8 s.
+- **Part of the tail may be the load's own.** The three load machines had p99s of 175, 360 and 834 ms. From the 86th second on, the gateways' sampled searches had a median of 45 ms and a p99 of 117.
+  The slowest searches came 360 to 400 s into the run, when freshness hardly rose. We did not trace them.
+- **Ranking is now the largest cost:** 22 of the 69 cores, and query threads waited another 16. A call took a node 2.7 ms, against 1.4 with a fifth of the items. The bar that spared some of that is gone.
+- **10,000 searches a second were too many, although a third of the cores were idle.** Results pages were far too many at 5,000, and that was the first time that their code ran.
+- A frozen machine cost one change 1,008 ms, against a must of 1 s. A zone that was cut off kept freshness within its 3 s, but not searches within their 1.5 s.
+- After a kill of all, the fleet was ready in 59 s, and refused 1.6% of the searches in its first 20 s. With a shorter rehearsal that had been 32 s and 18%.

@@ -956,6 +956,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [restore-fails-on-long-configuration](restore-fails-on-long-configuration.md) | A cluster with a long but legal configuration could not be restored. |
 | 3 | [restore-keys-fails-after-new-credentials](restore-keys-fails-after-new-credentials.md) | `restore --keys` failed with "this is the last admin key" once the credentials had been replaced. |
 | 3 | [restore-keys-skips-taken-name](restore-keys-skips-taken-name.md) | `restore --keys` left out a key whose name the new cluster already had, and did not say so. |
+| 3 | [restore-of-empty-backup-reports-failure](restore-of-empty-backup-reports-failure.md) | `freshet restore` of a backup without rows now and then said that it had failed, though the restore went on and ended well. |
 | 3 | [restore-opens-before-owed-link](restore-opens-before-owed-link.md) | `restore` opened the cluster while the lookup of an item's link was owed, so an item that had moved to a banned parent since the backup was served. |
 | 3 | [restore-opens-before-stale-lookups](restore-opens-before-stale-lookups.md) | With a lookup, `hide_when` and `serve_stale`, `restore` opened the cluster before the lookups were paid, and served what had been taken down since the backup. |
 | 3 | [restore-rerun-refused-after-last-step](restore-rerun-refused-after-last-step.md) | A restore that was interrupted in its last step could not be run again. |

@@ -44,6 +44,10 @@ final class CarriedRestore implements PointLoader.Carrier {
   }
 
   void run(boolean despiteRefusals, Narrator narrator) throws IOException, InterruptedException {
+    if (point.allParts().isEmpty()) {
+      // The job waits for nothing, so it may have gone on to another configuration already.
+      return;
+    }
     Tally tally = new Tally();
     tally.enter("loading");
     BitSet loaded = mark(new LoadedParts("", 0)).parts();
