@@ -84,3 +84,17 @@ An earlier build, with 50,000 items of prose on a shared disk, fell 13 s behind 
 - In a flood, over half of the lines that gateways parse are throttled and sent again. Live requests could be turned away unparsed, as bulk ones are.
 - Flat out, 5% of the changes are throttled, probably by the cap on groups with text. A higher cap was not tried.
 - Traps: four clusters on one disk are bound by it, with commits of 70 ms. A load of 200,000 items of prose takes eight minutes.
+
+## Three nodes against 0.6.0
+
+Release 0.6.0 and `24909372` took turns three times on a machine of 32 cores whose host was busy, above all in the first pair. Each ran its own `bench` with 500,000 items, 150 s of warming up and 40 s measured, three loads side by side. All runs passed their checks.
+
+| | 0.6.0 | `24909372` | Ratio of the medians | Must |
+|---|---|---|---|---|
+| Thousand bulk rows a second, beside 4,444 changes | 92; 99; 91 | 140; 131; 190 | 1.52 | 1.7 |
+| Freshness p99 meanwhile, ms | 158; 458; 369 | 161; 188; 128 | | 150 ms |
+| Thousand changes a second, flat out | 96; 109; 108 | 125; 112; 156 | 1.15 | 1.3 |
+| Searches a second, flat out beside 800 changes | 5,090; 5,999; 5,674 | 5,144; 4,888; 6,666 | 0.91 | No slower |
+| Thousand items loaded a second | 6.1; 11.4; 10.5 | 9.3; 12.2; 12.4 | 1.17 | |
+
+**Every must is missed or not shown.** Searches may be slower, and took a fifth more CPU each at the median. Their runs left a quarter of the cores idle, so they show no ceiling.
