@@ -196,8 +196,11 @@ class JavaScriptClientsTest {
     assertThat(browser.texts(".rheostat-tooltip")).containsExactly("10", "300");
 
     browser.type("#box input", "braed");
+    // The page searches at each key, and the word's first letters find 15 videos too.
+    browser.until(
+        "ten marked words",
+        () -> browser.texts("#hits mark").equals(Collections.nCopies(10, "Bread")));
     browser.await("15 videos");
-    assertThat(browser.texts("#hits mark")).hasSize(10).containsOnly("Bread");
 
     browser.click("#sort option[value=default_longest]");
     awaitFirstHits(browser, "Bread number 30", "Bread number 28", "Bread number 26");
