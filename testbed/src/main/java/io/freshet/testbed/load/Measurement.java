@@ -58,11 +58,19 @@ public final class Measurement {
 
   public static final String QUERY = "query";
 
+  /** Time: the part of a query's time that passed inside the load, before it was sent. */
+  public static final String QUERY_UNSENT = "query_before_sending";
+
+  /** Time: the part of a checked query's time that its gateway reported. */
+  public static final String QUERY_IN_GATEWAY = "query_in_gateway";
+
   /** The start of the name of each source's time. */
   public static final String FRESHNESS = "freshness.";
 
   /** The same for the probes that are also {@linkplain DirectProbes searched for directly}. */
   public static final String DIRECT_FRESHNESS = "direct.";
+
+  private static final int PERIOD_SECONDS = 10;
 
   /** A summary of times, in milliseconds. */
   public record Times(long count, double p50, double p99, double max) {}
@@ -75,6 +83,9 @@ public final class Measurement {
   /** For each kind of time, the worst milliseconds of what was due in each second. */
   private final SortedMap<String, SortedMap<Integer, Double>> timeline =
       new ConcurrentSkipListMap<>();
+
+  /** The queries' microseconds again, by the period in which they were due. */
+  private final SortedMap<Integer, Histogram> queryPeriods = new ConcurrentSkipListMap<>();
 
   public void count(String name, long amount) {
     counters.merge(name, amount, Long::sum);
@@ -102,6 +113,9 @@ public final class Measurement {
   /** Records a time that began in the given second of the phase. */
   public void time(String name, int second, long nanos) {
     histogram(name).recordValue(Math.max(0, nanos / 1000));
+    if (name.equals(QUERY)) {
+      queryPeriod(second / PERIOD_SECONDS).recordValue(Math.max(0, nanos / 1000));
+    }
     boolean isOfSource = name.startsWith(FRESHNESS) || name.startsWith(DIRECT_FRESHNESS);
     worst(isOfSource ? name.substring(0, name.indexOf('.')) : name, second, nanos / 1e6);
   }
@@ -128,15 +142,23 @@ public final class Measurement {
 
   public SortedMap<String, Times> times() {
     SortedMap<String, Times> times = new TreeMap<>();
-    microseconds.forEach((name, all) ->
-        times.put(
-            name,
-            new Times(
-                all.getTotalCount(),
-                all.getValueAtPercentile(50) / 1e3,
-                all.getValueAtPercentile(99) / 1e3,
-                all.getMaxValue() / 1e3)));
+    microseconds.forEach((name, all) -> times.put(name, timesOf(all)));
     return times;
+  }
+
+  /** The queries of each ten seconds, by the first of those seconds. */
+  public SortedMap<Integer, Times> queryTimesByPeriod() {
+    SortedMap<Integer, Times> times = new TreeMap<>();
+    queryPeriods.forEach((period, all) -> times.put(period * PERIOD_SECONDS, timesOf(all)));
+    return times;
+  }
+
+  private static Times timesOf(Histogram microseconds) {
+    return new Times(
+        microseconds.getTotalCount(),
+        microseconds.getValueAtPercentile(50) / 1e3,
+        microseconds.getValueAtPercentile(99) / 1e3,
+        microseconds.getMaxValue() / 1e3);
   }
 
   /** For each of the three, the worst source's. Sources are never pooled. Null without probes. */
@@ -221,11 +243,11 @@ public final class Measurement {
   /** The same with the histograms and the timeline, which {@link #add} needs. */
   public ObjectNode toDetailedJson() {
     ObjectNode json = toJson();
-    microseconds.forEach((name, all) -> {
-      ByteBuffer bytes = ByteBuffer.allocate(all.getNeededByteBufferCapacity());
-      int length = all.encodeIntoCompressedByteBuffer(bytes);
-      json.withObjectProperty("histograms").put(name, Arrays.copyOf(bytes.array(), length));
-    });
+    microseconds.forEach(
+        (name, all) -> json.withObjectProperty("histograms").put(name, encode(all)));
+    queryPeriods.forEach((period, all) ->
+        json.withObjectProperty("query_histograms").put(period.toString(), encode(all)));
+    json.putPOJO("query_ms_each_ten_seconds", queryTimesByPeriod());
     timeline.forEach((name, seconds) -> {
       ArrayNode worst = json.withObjectProperty("worst_ms_each_second").putArray(name);
       IntStream.rangeClosed(0, seconds.lastKey())
@@ -241,8 +263,10 @@ public final class Measurement {
     figures.remove(PART_SHARE);
     detailed.path("examples").forEachEntry((name, text) -> example(name, text.asString()));
     for (Map.Entry<String, JsonNode> named : detailed.path("histograms").properties()) {
-      ByteBuffer bytes = ByteBuffer.wrap(named.getValue().binaryValue());
-      histogram(named.getKey()).add(Histogram.decodeFromCompressedByteBuffer(bytes, 0));
+      histogram(named.getKey()).add(decode(named.getValue()));
+    }
+    for (Map.Entry<String, JsonNode> period : detailed.path("query_histograms").properties()) {
+      queryPeriod(Integer.parseInt(period.getKey())).add(decode(period.getValue()));
     }
     detailed
         .path("worst_ms_each_second")
@@ -260,6 +284,20 @@ public final class Measurement {
 
   private Histogram histogram(String name) {
     return microseconds.computeIfAbsent(name, _ -> new SynchronizedHistogram(3));
+  }
+
+  private Histogram queryPeriod(int period) {
+    return queryPeriods.computeIfAbsent(period, _ -> new SynchronizedHistogram(2));
+  }
+
+  private static byte[] encode(Histogram histogram) {
+    ByteBuffer bytes = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoCompressedByteBuffer(bytes);
+    return Arrays.copyOf(bytes.array(), length);
+  }
+
+  private static Histogram decode(JsonNode bytes) throws DataFormatException {
+    return Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes.binaryValue()), 0);
   }
 
   private void worst(String name, int second, double millis) {

@@ -83,6 +83,7 @@ record Viewers(
     long began = System.nanoTime();
     Http.Reply reply = target.search(Http.ANY, search);
     window.timeSince(Measurement.QUERY, due);
+    window.time(Measurement.QUERY_UNSENT, due, began - due);
     window.count(Measurement.REPEATED_QUERIES, reply.attempts() - 1);
     if (reply.isOk()) {
       window.count(Measurement.QUERIES, 1);
@@ -96,8 +97,13 @@ record Viewers(
       Collection<Served> hits = reads.check(target.hits(reply), began).values();
       window.count(Measurement.CHECKED_QUERIES, 1);
       window.count(Measurement.CHECKED_HITS, hits.size());
+      JsonNode page = reply.json();
+      if (page.has("took_ms")) {
+        long inGateway = (long) (page.path("took_ms").asDouble() * 1e6);
+        window.time(Measurement.QUERY_IN_GATEWAY, due, inGateway);
+      }
       if (search.counts()) {
-        checkCounts(search, reply.json(), hits.size());
+        checkCounts(search, page, hits.size());
       }
       for (Served hit : hits) {
         findings.require(

@@ -69,9 +69,13 @@ public final class Window {
 
   /** Records how long ago something was due, if that was while the window was open. */
   public void timeSince(String name, long due) {
+    time(name, due, System.nanoTime() - due);
+  }
+
+  /** Records a time of something, if that was due while the window was open. */
+  void time(String name, long due, long nanos) {
     if (holds(due)) {
-      measurement.time(
-          name, (int) TimeUnit.NANOSECONDS.toSeconds(due - opens), System.nanoTime() - due);
+      measurement.time(name, (int) TimeUnit.NANOSECONDS.toSeconds(due - opens), nanos);
     }
   }
 
