@@ -69,3 +69,8 @@ Against 0.6.0's 232 and 652 ms, freshness was 127 and 418. Against its 82 and 25
 - **10,000 searches a second were too many, although a third of the cores were idle.** Results pages were far too many at 5,000, and that was the first time that their code ran.
 - A frozen machine cost one change 1,008 ms, against a must of 1 s. A zone that was cut off kept freshness within its 3 s, but not searches within their 1.5 s.
 - After a kill of all, the fleet was ready in 59 s, and refused 1.6% of the searches in its first 20 s. With a shorter rehearsal that had been 32 s and 18%.
+
+## Whose tail is it?
+
+**The question.** The load machines saw p99s of 175 to 834 ms, where the gateways' samples had 117. How much of that is the load's own, now that it has a collector without pauses and times itself?
+And what is full at 10,000 searches a second, while a third of the cores are idle? The fleet has 75 machines and 75 million items, and some nodes are profiled, cold and warm.
