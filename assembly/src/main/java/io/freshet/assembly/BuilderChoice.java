@@ -51,7 +51,7 @@ final class BuilderChoice {
       return;
     }
     ToLongFunction<ReplicaLink> progress =
-        link -> isAway && !link.hasAnswered() ? Long.MAX_VALUE : link.straggling().sequence();
+        link -> isAway && !link.hasAnswered() ? Long.MAX_VALUE : progressOf(link);
     long furthest = able.values().stream().mapToLong(progress).max().orElse(0);
     Set<NodeId> ahead =
         Maps.filterValues(able, link -> progress.applyAsLong(link) >= furthest - CLOSE_BEHIND)
@@ -69,6 +69,14 @@ final class BuilderChoice {
                       .thenComparing(node -> node.compareTo(wanted) < 0))
               .orElse(builder);
     }
+  }
+
+  /**
+   * Collected files count as a start, whatever their sequence, so that they beat an emptied builder
+   * and never a sound one.
+   */
+  private static long progressOf(ReplicaLink link) {
+    return link.hasAStart() ? CLOSE_BEHIND + 1 + link.straggling().sequence() : 0;
   }
 
   private static NodeInfo infoOf(ClusterMap map, NodeId node) {

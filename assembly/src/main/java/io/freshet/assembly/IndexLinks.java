@@ -261,7 +261,9 @@ final class IndexLinks {
     return BuildStanding.newBuilder()
         .setShare(share)
         .setHasTwoCopies(
-            live.values().stream().filter(link -> share(map, link, front, cut) == 1).count()
+            live.values().stream()
+                    .filter(link -> share(map, link, front, cut) == 1 && !link.isCold())
+                    .count()
                 >= Math.clamp(links.size(), 1, COPIES_BEFORE_RELEASE))
         .setReady(share == 1)
         .addAllMisfits(misfits)

@@ -109,6 +109,7 @@ final class ReplicaLink {
   private boolean fetching;
   private boolean hasAnswered;
   private boolean hasRested;
+  private long collected;
 
   /** Whether its last call failed before the timeout, so that it is not merely slow. */
   private boolean hasFailed;
@@ -217,6 +218,15 @@ final class ReplicaLink {
     return hasRested;
   }
 
+  /** Whether it had any of the index when it last answered, if only in a builder's files. */
+  boolean hasAStart() {
+    return straggling.sequence() > 0 || collected > 0;
+  }
+
+  boolean isCold() {
+    return state != null && state.getCold();
+  }
+
   /** Brings its {@link #straggling} up to date. */
   void judge(ClusterMap map, long front, long cutWaitedNanos) {
     long now = env.loop().nanoTime();
@@ -305,6 +315,8 @@ final class ReplicaLink {
     if (rest.isOn()) {
       probe.setRestsForBytes(mostOfOthers(ReplicaState::getHeldMebibytes));
       probe.setRestsForDiskBytes(mostOfOthers(ReplicaState::getDiskMebibytes));
+      NodeId builder = index.builder();
+      probe.setCollectsFrom(builder == null ? "" : builder.address());
     }
     return probe.build();
   }
@@ -465,6 +477,7 @@ final class ReplicaLink {
                   }
                   hasAnswered = true;
                   hasRested = reply.getRested();
+                  collected = reply.getCollected();
                   heardAtNanos = answeredAtNanos;
                   straggling.reached(reply.getOldest(), answeredAtNanos);
                 }

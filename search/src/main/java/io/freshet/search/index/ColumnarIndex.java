@@ -33,6 +33,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -80,6 +81,10 @@ final class ColumnarIndex implements ShardIndex {
 
   private final NodeResources node;
   private final Path folder;
+
+  /** See {@link IndexFiles.Holding}. */
+  private final long origin = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+
   private final Supplier<Long> bytesOfFiles;
   private final Columns columns = new Columns();
   private final ColumnFiles columnFiles;
@@ -132,7 +137,11 @@ final class ColumnarIndex implements ShardIndex {
     this.node = node;
     this.folder = folder;
     bytesOfFiles =
-        Suppliers.memoizeWithExpiration(() -> ShardIndexes.bytesIn(folder), BETWEEN_MEASURES);
+        Suppliers.memoizeWithExpiration(
+            () ->
+                ShardIndexes.bytesIn(folder)
+                    + ShardIndexes.bytesIn(ReceivedFiles.incomingFor(folder)),
+            BETWEEN_MEASURES);
     CheckpointFile.Content saved = CheckpointFile.read(folder);
     ByteReader description = saved == null ? null : new ByteReader(saved.description());
     if (description == null) {
@@ -409,7 +418,7 @@ final class ColumnarIndex implements ShardIndex {
               CheckpointFile.write(folder, content, node.level.getAsInt());
               return Files.readAllBytes(folder.resolve(CheckpointFile.NAME));
             });
-    return new Checkpoint(saving.snapshot().number(), namedFiles(), job);
+    return new Checkpoint(saving.snapshot().number(), progress.oldest(), namedFiles(), job);
   }
 
   private NamedFiles namedFiles() {
@@ -451,6 +460,7 @@ final class ColumnarIndex implements ShardIndex {
     offered.add(latest.snapshot());
     return new OfferedFiles(
         folder,
+        origin,
         latest,
         accountedBytes,
         node.cachedLogBytes(),

@@ -12,6 +12,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -31,11 +33,13 @@ final class OfferedFiles implements IndexFiles.Source {
    * A checkpoint that may still be under way.
    *
    * @param snapshot the number of the columns' snapshot that it saves
+   * @param sequence it holds everything up to here
    * @param job gives the content of its own file
    */
-  record Checkpoint(long snapshot, NamedFiles files, Job<byte[]> job) {}
+  record Checkpoint(long snapshot, long sequence, NamedFiles files, Job<byte[]> job) {}
 
   private final Path folder;
+  private final long origin;
   private final Checkpoint checkpoint;
   private final long heldBytes;
   private final long cachedBytes;
@@ -43,7 +47,6 @@ final class OfferedFiles implements IndexFiles.Source {
   private final Runnable whenClosed;
   private final Consumer<RuntimeException> whenDamaged;
   private final Queue<Map.Entry<Path, Long>> left = new ArrayDeque<>();
-  private boolean hasBegun;
   private boolean staysCached;
 
   // The file that is being read.
@@ -59,6 +62,7 @@ final class OfferedFiles implements IndexFiles.Source {
    */
   OfferedFiles(
       Path folder,
+      long origin,
       Checkpoint checkpoint,
       long heldBytes,
       long cachedBytes,
@@ -66,6 +70,7 @@ final class OfferedFiles implements IndexFiles.Source {
       Runnable whenClosed,
       Consumer<RuntimeException> whenDamaged) {
     this.folder = folder;
+    this.origin = origin;
     this.checkpoint = checkpoint;
     this.heldBytes = heldBytes;
     this.cachedBytes = cachedBytes;
@@ -76,26 +81,30 @@ final class OfferedFiles implements IndexFiles.Source {
   }
 
   @Override
-  public long begin() {
-    hasBegun = true;
+  public IndexFiles.Round begin(IndexFiles.Holding receiver) {
+    List<String> kept = new ArrayList<>();
     try {
       byte[] own = checkpoint.job.await();
       file = new ByteArrayInputStream(own);
       size = own.length;
       Map<Path, Long> sizes = checkpoint.files.sizes();
       staysCached = sizes.values().stream().mapToLong(Long::longValue).sum() <= cachedBytes;
-      left.addAll(sizes.entrySet());
+      for (Map.Entry<Path, Long> named : sizes.entrySet()) {
+        String name = folder.relativize(named.getKey()).toString();
+        if (receiver.origin() == origin && named.getValue().equals(receiver.sizes().get(name))) {
+          kept.add(name);
+        } else {
+          left.add(named);
+        }
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return heldBytes;
+    return new IndexFiles.Round(origin, heldBytes, checkpoint.sequence, kept);
   }
 
   @Override
   public IndexFiles.@Nullable Piece next() {
-    if (!hasBegun) {
-      begin();
-    }
     try {
       IndexFiles.Piece piece = read();
       checkOpen();

@@ -16,7 +16,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,12 +35,23 @@ final class ReceivedFiles implements IndexFiles.Target {
   /** An index reads its newest records when it opens. The others would push out what ranks. */
   private static final int RECORD_FILES_CACHED = 48;
 
+  /** A file has this ending until it is whole, so that a round which breaks off spoils none. */
+  private static final String ARRIVING = ".arriving";
+
   private final Path folder;
   private final Path incoming;
   private final AtomicLong heldByNode;
   private final Supplier<ByteBuffer> buffer = Suppliers.memoize(NewFile::newBuffer);
   private long heldBytes;
 
+  private long origin;
+  private volatile long sequence;
+  private long sequenceOfRound;
+
+  /** The whole files in subfolders. The others are replaced in each round, at its end. */
+  private final Map<String, Long> sizes = new TreeMap<>();
+
+  private final Set<String> ofRound = new TreeSet<>();
   private final Queue<Path> cachedRecords = new ArrayDeque<>();
   private @Nullable OutputStream file;
   private String name = "";
@@ -61,10 +76,29 @@ final class ReceivedFiles implements IndexFiles.Target {
     return folder.resolveSibling(folder.getFileName() + ".incoming");
   }
 
+  /** An index that opens or is deleted removes what lies beside it. */
   @Override
-  public void begin(long heldBytes) {
-    discard();
-    account(heldBytes);
+  public IndexFiles.Holding holding() {
+    if (!sizes.keySet().stream().map(incoming::resolve).allMatch(Files::exists)) {
+      discard();
+    }
+    return new IndexFiles.Holding(origin, Map.copyOf(sizes));
+  }
+
+  @Override
+  public void begin(IndexFiles.Round round) {
+    if (round.origin() == 0 || round.origin() != origin) {
+      discard();
+    }
+    unchecked(this::dropUnfinished);
+    origin = round.origin();
+    sequenceOfRound = round.sequence();
+    ofRound.addAll(round.kept());
+  }
+
+  @Override
+  public long sequence() {
+    return sequence;
   }
 
   static void link(Path link, Path existing) throws IOException {
@@ -87,9 +121,10 @@ final class ReceivedFiles implements IndexFiles.Target {
         finishFile();
         name = piece.path();
         offset = 0;
+        ofRound.add(name);
         check = new EntryCheck(Path.of(name));
         Files.createDirectories(requireNonNull(placeOf(name).getParent()));
-        file = NewFile.ofBytes(placeOf(name), buffer.get());
+        file = NewFile.ofBytes(placeOf(name + ARRIVING), buffer.get());
       }
       if (piece.offset() != offset) {
         throw new IOException("a piece of " + name + " is out of place");
@@ -106,8 +141,51 @@ final class ReceivedFiles implements IndexFiles.Target {
     if (whole != null) {
       whole.close();
       check.end();
-      noteWhole(name);
+      if (!isAtTheTop(name)) {
+        putInPlace(name);
+        sizes.put(name, offset);
+        noteWhole(name);
+      }
     }
+  }
+
+  private static boolean isAtTheTop(String path) {
+    return Path.of(path).getNameCount() == 1;
+  }
+
+  private void putInPlace(String path) throws IOException {
+    Files.move(placeOf(path + ARRIVING), placeOf(path), ATOMIC_MOVE);
+  }
+
+  @Override
+  public void end() {
+    unchecked(() -> {
+      finishFile();
+      sequence = 0;
+      for (String path : ofRound) {
+        if (isAtTheTop(path)) {
+          putInPlace(path);
+        }
+      }
+      sizes.keySet().retainAll(ofRound);
+      try (Stream<Path> all = Files.walk(incoming)) {
+        IOUtils.rm(
+            all.filter(Files::isRegularFile)
+                .filter(found -> !ofRound.contains(incoming.relativize(found).toString()))
+                .toArray(Path[]::new));
+      }
+      ofRound.clear();
+      sequence = sequenceOfRound;
+    });
+  }
+
+  private void dropUnfinished() throws IOException {
+    IOUtils.closeWhileHandlingException(file);
+    file = null;
+    for (String path : ofRound) {
+      Files.deleteIfExists(placeOf(path + ARRIVING));
+    }
+    ofRound.clear();
   }
 
   private void noteWhole(String path) throws IOException {
@@ -132,7 +210,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   @Override
   public void install() {
     unchecked(() -> {
-      finishFile();
+      dropUnfinished();
       try (Stream<Path> all = Files.walk(incoming)) {
         for (Path inner : all.filter(Files::isDirectory).toList()) {
           IOUtils.fsync(inner, /* isDir= */ true);
@@ -159,7 +237,8 @@ final class ReceivedFiles implements IndexFiles.Target {
     IOUtils.rm(incomingFor(folder), replacedFor(folder));
   }
 
-  private void account(long bytes) {
+  @Override
+  public void reserve(long bytes) {
     heldByNode.addAndGet(bytes - heldBytes);
     heldBytes = bytes;
   }
@@ -167,13 +246,17 @@ final class ReceivedFiles implements IndexFiles.Target {
   private void discard() {
     IOUtils.closeWhileHandlingException(file);
     file = null;
+    origin = 0;
+    sequence = 0;
+    sizes.clear();
+    ofRound.clear();
     cachedRecords.clear();
     unchecked(() -> removeLeftovers(folder));
   }
 
   @Override
   public void close() {
-    account(0);
+    reserve(0);
     discard();
   }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** One try at copying a peer's files of an index, piece by piece. On the loop only. */
+/** One round of copying a peer's files of an index, piece by piece. On the loop only. */
 final class FileFetch {
   /** The peer is serving meanwhile. */
   private static final double BYTES_A_SECOND = 64 << 20;
@@ -65,22 +65,40 @@ final class FileFetch {
     dueNanos = loop.nanoTime();
   }
 
-  /** Completes with the number of bytes that were sent, once the target has them all. */
-  CompletableFuture<Long> run(int shard, long index) {
+  /**
+   * Completes with the number of bytes that were sent, once the target has them all.
+   *
+   * @param reserves false if the replica keeps the index's memory free already
+   */
+  CompletableFuture<Long> run(int shard, long index, boolean reserves) {
     request.setShard(shard).setIndex(index).setCopy(loop.random().nextLong());
-    begin();
+    then(
+        Futures.supply(loop, writer, target::holding),
+        held ->
+            begin(request.clone().setOrigin(held.origin()).putAllHolds(held.sizes()), reserves));
     return result;
   }
 
-  private void begin() {
+  private void begin(FilesRequest.Builder opening, boolean reserves) {
     then(
-        call(request),
+        call(opening),
         first -> {
           if (first.getBusy()) {
-            loop.schedule(WAIT_FOR_A_TURN, this::begin);
+            loop.schedule(WAIT_FOR_A_TURN, () -> begin(opening, reserves));
             return;
           }
-          then(onWriter(() -> target.begin(first.getHeldBytes())), _ -> takeNext());
+          IndexFiles.Round round =
+              new IndexFiles.Round(
+                  first.getOrigin(),
+                  first.getHeldBytes(),
+                  first.getSequence(),
+                  first.getKeptList());
+          then(
+              onWriter(() -> {
+                target.reserve(reserves ? round.heldBytes() : 0);
+                target.begin(round);
+              }),
+              _ -> takeNext());
         });
   }
 
@@ -93,7 +111,7 @@ final class FileFetch {
         inFlight.remove(),
         piece -> {
           if (piece.getPath().isEmpty()) {
-            result.complete(bytes);
+            then(onWriter(target::end), _ -> result.complete(bytes));
           } else {
             write(piece, began);
           }

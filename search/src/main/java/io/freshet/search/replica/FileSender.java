@@ -105,7 +105,14 @@ final class FileSender {
 
   private FilePiece read(IndexFiles.Source files, FilesRequest request) {
     if (request.getPiece() == 0) {
-      return FilePiece.newBuilder().setHeldBytes(files.begin()).build();
+      IndexFiles.Round round =
+          files.begin(new IndexFiles.Holding(request.getOrigin(), request.getHoldsMap()));
+      return FilePiece.newBuilder()
+          .setOrigin(round.origin())
+          .setHeldBytes(round.heldBytes())
+          .setSequence(round.sequence())
+          .addAllKept(round.kept())
+          .build();
     }
     IndexFiles.Piece piece = files.next();
     return piece == null

@@ -51,6 +51,9 @@ final class HeadStart {
   private final ShardIndex.Factory indexes;
   private final Executor worker;
 
+  /** Null unless the replica rests, and has begun to collect its builder's files. */
+  private @Nullable Collecting collecting;
+
   /** How far the replica had come at the last try. */
   private long triedAt = -1;
 
@@ -73,7 +76,10 @@ final class HeadStart {
   }
 
   boolean wouldHelp(ReplicaState state, long cut, boolean hasSibling) {
-    return triedAt < 0 && state.getNewest() == 0 && cut >= (hasSibling ? 1 : LEAST_CHANGES);
+    return triedAt < 0
+        && collecting == null
+        && state.getNewest() == 0
+        && cut >= (hasSibling ? 1 : LEAST_CHANGES);
   }
 
   /** Whether a replica that is being given a scan would be whole sooner if it started over. */
@@ -88,6 +94,60 @@ final class HeadStart {
     triedAt = triedAt == Long.MAX_VALUE ? triedAt : -1;
   }
 
+  /**
+   * The replica rests while another builds the index alone. If it has an index of its own that is
+   * far behind, that goes first, since a full machine has no room for both.
+   */
+  void collect(
+      SearchReplica replica, ReplicaState state, NodeId builder, long cut, BooleanSupplier wanted) {
+    if (underWay || triedAt == Long.MAX_VALUE) {
+      return;
+    }
+    if (state.getNewest() == 0) {
+      collecting =
+          collecting != null
+              ? collecting
+              : new Collecting(env, shard, index, indexes, worker, wanted);
+      collecting.follow(builder, cut);
+    } else if (wouldBeatAScan(state, cut)) {
+      underWay = true;
+      var _ = replica.rebuild(/* keepFiles= */ false).whenComplete((_, _) -> underWay = false);
+    }
+  }
+
+  /** The sequence of the files that it has collected; 0 if it has none. */
+  long collected() {
+    return collecting == null ? 0 : collecting.sequence();
+  }
+
+  /**
+   * The rest is over, so the replica starts from what it has collected, if it has begun to.
+   *
+   * @param peers those that are alive
+   */
+  void endCollecting(SearchReplica replica, List<NodeId> peers, long cut) {
+    Collecting ended = collecting;
+    if (ended != null && !underWay) {
+      underWay = true;
+      var _ =
+          ended
+              .install(replica, peers, cut)
+              .whenComplete((isInstalled, _) -> {
+                triedAt = Boolean.TRUE.equals(isInstalled) ? Math.max(triedAt, 0) : triedAt;
+                close();
+                underWay = false;
+              });
+    }
+  }
+
+  /** Removes the files that it has collected. */
+  void close() {
+    if (collecting != null) {
+      collecting.close();
+      collecting = null;
+    }
+  }
+
   /** Staging fills the replica, unless it is later left far behind. */
   void forgoWhileEmpty() {
     triedAt = Math.max(triedAt, 0);
@@ -96,6 +156,7 @@ final class HeadStart {
   /** From now on, only staging fills the replica. */
   void forgo() {
     triedAt = Long.MAX_VALUE;
+    close();
   }
 
   /**
@@ -149,7 +210,7 @@ final class HeadStart {
   private CompletableFuture<String> fetch(
       NodeId peer, IndexFiles.Target target, BooleanSupplier wanted) {
     return new FileFetch(env, peer, worker, target, wanted)
-        .run(shard, index)
+        .run(shard, index, /* reserves= */ true)
         .thenApply(bytes -> "%d MiB of files of %s".formatted(bytes >> 20, peer));
   }
 

@@ -9,6 +9,7 @@ import io.freshet.control.ClusterView;
 import io.freshet.control.Placement;
 import io.freshet.model.Fence;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Defence;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -85,6 +86,7 @@ public final class SearchReplicas implements Views {
   /** Completes once the workers have removed every index that was given up so far. */
   private volatile CompletableFuture<Void> removals = CompletableFuture.allOf();
 
+  private BooleanSupplier isWarm = () -> true;
   private long servingIndex;
   private boolean closed;
 
@@ -101,6 +103,14 @@ public final class SearchReplicas implements Views {
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
     env.loop().repeat(TRAILING_CHECK, this::findTrailing);
+  }
+
+  /**
+   * After a closed load, the cluster opens only once two replicas of each shard are on nodes that
+   * pass this test. It is asked on the loop, and must come true in the end.
+   */
+  public void warmOnce(BooleanSupplier test) {
+    isWarm = test;
   }
 
   @Override
@@ -197,9 +207,9 @@ public final class SearchReplicas implements Views {
     for (Key key : List.copyOf(replicas.keySet())) {
       boolean placedHere = map.placement(key.shard()).search().contains(env.self());
       if (!placedHere || configuration.ofIndex(key.index()) == null) {
+        requireNonNull(headStarts.remove(key)).close();
         requireNonNull(replicas.remove(key)).delete();
         noteRemoval(key);
-        headStarts.remove(key);
         trailing.remove(key);
       }
       if (!placedHere) {
@@ -285,6 +295,9 @@ public final class SearchReplicas implements Views {
     Trailing lag = trailingOf(key);
     boolean aPeerIsCurrent = lag.heardOf(publication.getCut()) || publication.getPeerIsCurrent();
     HeadStart headStart = requireNonNull(headStarts.get(key));
+    if (publication.hasGeneration()) {
+      headStart.endCollecting(replica, peersOf(shard, map), publication.getCut());
+    }
     if (headStart.isUnderWay()) {
       return failedFuture(
           new UnavailableException(env.self() + " is copying the index of shard " + shard));
@@ -292,7 +305,14 @@ public final class SearchReplicas implements Views {
     if (key.index() > present.index() && !hasRoomForSecondIndex()) {
       return completedFuture(ReplicaState.newBuilder().setOutOfHeap(true).build());
     }
-    CompletableFuture<ReplicaState> answer = replica.receive(publication, configuration);
+    CompletableFuture<ReplicaState> answer =
+        replica
+            .receive(publication, configuration)
+            .thenApply(state ->
+                state.toBuilder()
+                    .setCollected(headStart.collected())
+                    .setCold(present.restoring() == Restoring.SHIPPING && !isWarm.getAsBoolean())
+                    .build());
     BooleanSupplier wanted = wanted(key, replica);
     if (key.index() != present.index()) {
       SearchReplica serving = replicas.get(new Key(shard, present.index()));
@@ -321,6 +341,10 @@ public final class SearchReplicas implements Views {
         report(shard, !lag.isFarBehind());
       } else if (publication.hasRestsForBytes()) {
         headStart.allowAgain();
+        if (!publication.getCollectsFrom().isEmpty()) {
+          NodeId builder = new NodeId(publication.getCollectsFrom());
+          headStart.collect(replica, state, builder, publication.getCut(), wanted);
+        }
         report(shard, false);
       } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)
           || (aPeerIsCurrent

@@ -87,15 +87,17 @@ class IndexRecoveryTest {
       change.run();
       change.run();
       try (IndexFiles.Source source = index.offerFiles()) {
+        target.begin(source.begin(target.holding()));
         for (IndexFiles.Piece piece = source.next(); piece != null; piece = source.next()) {
           target.write(piece);
           change.run();
         }
       }
+      target.end();
       target.install();
       // A later copy breaks off, which must leave these files.
       try (IndexFiles.Source source = index.offerFiles()) {
-        target.begin(source.begin());
+        target.begin(source.begin(target.holding()));
         Stream.generate(source::next).limit(2).forEach(target::write);
       }
     }
@@ -107,12 +109,79 @@ class IndexRecoveryTest {
     }
   }
 
+  /** Rounds break off at any piece, and the source restarts between some of them. */
+  @ParameterizedTest
+  @ValueSource(longs = {41, 42, 43, 44, 45, 46})
+  void filesThatAreCollectedInRoundsOpenAtTheLastWholeOne(long seed) throws IOException {
+    Random random = new Random(seed);
+    ModelShard shard = new ModelShard(random, 300);
+    Map<Long, ModelShard.State> history = new HashMap<>();
+    SteppedNode node = new SteppedNode(random, TINY_HEAP);
+    Path folder = root.resolve("copy");
+    int keptFiles = 0;
+    long collected = 0;
+    ShardIndex index = node.open(root.resolve("source"));
+    try (IndexFiles.Target target = new ReceivedFiles(folder)) {
+      for (int round = 0; round < 12; round++) {
+        boolean isAnew = round == 0 || round == 4;
+        if (isAnew) {
+          index.close();
+          index = node.open(root.resolve("source"));
+        }
+        for (int generation = random.nextInt(1, 12); generation > 0; generation--) {
+          ModelShard.State state = shard.change(100);
+          history.put(state.sequence(), state);
+          advance(index, state).view().release();
+          node.step();
+        }
+        try (IndexFiles.Source source = index.offerFiles()) {
+          IndexFiles.Round offered = source.begin(target.holding());
+          assertThat(isAnew ? offered.kept() : List.of()).isEmpty();
+          keptFiles += offered.kept().size();
+          target.begin(offered);
+          List<IndexFiles.Piece> pieces =
+              Stream.generate(source::next).takeWhile(Objects::nonNull).toList();
+          if (isAnew || (round < 11 && random.nextBoolean())) {
+            pieces.forEach(target::write);
+            target.end();
+            collected = offered.sequence();
+            assertSameFiles(ReceivedFiles.incomingFor(folder), root.resolve("source"));
+          } else {
+            pieces.stream().limit(random.nextInt(1, pieces.size() + 1)).forEach(target::write);
+          }
+        }
+        assertThat(target.sequence()).isEqualTo(collected);
+      }
+      target.install();
+    } finally {
+      index.close();
+    }
+    assertThat(keptFiles).isPositive();
+    try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
+      assertThat(copy.progress().oldest()).isEqualTo(collected);
+      SearchView view = (SearchView) copy.openView();
+      new ViewCheck(view, history.get(collected)).run(shard);
+      view.release();
+      advance(copy, shard.change(1)).run(shard);
+    }
+  }
+
+  /** An original may have grown since. */
+  private static void assertSameFiles(Path copy, Path original) throws IOException {
+    for (Path file : files(copy)) {
+      assertThat(Files.mismatch(file, original.resolve(copy.relativize(file))))
+          .as(file.toString())
+          .isIn(-1L, Files.size(file));
+    }
+  }
+
   @Test
   void aCopyFailsOnceItsSourceHasBeenClosed() throws IOException {
     Random random = new Random(24);
     ShardIndex index = new SteppedNode(random, TINY_HEAP).open(root);
     advance(index, new ModelShard(random, 300).change(300)).view().release();
     try (IndexFiles.Source source = index.offerFiles()) {
+      source.begin(IndexFiles.Holding.NOTHING);
       assertThat(source.next()).isNotNull();
       index.close();
       assertThatThrownBy(source::next).hasMessageContaining("closed");
@@ -354,6 +423,7 @@ class IndexRecoveryTest {
       Files.write(file, content, StandardOpenOption.WRITE);
 
       try (IndexFiles.Source source = index.offerFiles()) {
+        source.begin(IndexFiles.Holding.NOTHING);
         assertThatThrownBy(() -> Stream.generate(source::next).takeWhile(Objects::nonNull).toList())
             .hasMessageContaining("damaged");
       }

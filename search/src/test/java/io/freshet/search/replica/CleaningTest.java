@@ -91,7 +91,7 @@ class CleaningTest {
   void aCopyIsNeitherBegunNorKeptWithoutMemoryForIt() {
     assertThat(clean()).isEqualTo(Cleaning.UNDER_WAY);
     try (IndexFiles.Target other = indexes.receiveFiles(1, 0)) {
-      other.begin(ItemRoom.bytes(env.heapBytes()) * 85 / 100);
+      other.reserve(ItemRoom.bytes(env.heapBytes()) * 85 / 100);
 
       assertThat(List.of(clean(), clean())).containsOnly(Cleaning.NO_MEMORY);
       assertThat(folder.toFile().list()).containsExactly("shard-0-index-0");

@@ -28,12 +28,28 @@ class FileFetchTest {
     public void write(IndexFiles.Piece piece) {}
 
     @Override
-    public long begin() {
-      return 0;
+    public IndexFiles.Round begin(IndexFiles.Holding receiver) {
+      return new IndexFiles.Round(1, 0, 1, List.of());
     }
 
     @Override
-    public void begin(long heldBytes) {}
+    public void begin(IndexFiles.Round round) {}
+
+    @Override
+    public IndexFiles.Holding holding() {
+      return IndexFiles.Holding.NOTHING;
+    }
+
+    @Override
+    public void reserve(long heldBytes) {}
+
+    @Override
+    public void end() {}
+
+    @Override
+    public long sequence() {
+      return 0;
+    }
 
     @Override
     public void install() {}
@@ -55,7 +71,7 @@ class FileFetchTest {
             .mapToObj(shard ->
                 new FileFetch(
                         env, peer.self(), env.workers().serial("index"), new Pieces(), () -> true)
-                    .run(shard, 0))
+                    .run(shard, 0, /* reserves= */ true))
             .toList();
 
     assertThat(copies).map(world::await).containsOnly((long) PIECES);

@@ -18,7 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Simulated indexes that give and take files. */
+/** Simulated indexes that give and take files. Each round sends all of them. */
 final class CopyableIndexes implements ShardIndex.Factory {
   private final ShardIndex.Factory plain;
   private final Disk disk;
@@ -51,16 +51,41 @@ final class CopyableIndexes implements ShardIndex.Factory {
   @Override
   public IndexFiles.Target receiveFiles(int shard, long index) {
     List<KeyValueStore.Write> entries = new ArrayList<>();
+    List<KeyValueStore.Write> arriving = new ArrayList<>();
     return new IndexFiles.Target() {
+      private long sequence;
+      private long sequenceOfRound;
+
       @Override
-      public void begin(long heldBytes) {
+      public IndexFiles.Holding holding() {
+        return IndexFiles.Holding.NOTHING;
+      }
+
+      @Override
+      public void reserve(long heldBytes) {}
+
+      @Override
+      public void begin(IndexFiles.Round round) {
+        arriving.clear();
+        sequenceOfRound = round.sequence();
+      }
+
+      @Override
+      public void end() {
         entries.clear();
+        entries.addAll(arriving);
+        sequence = sequenceOfRound;
+      }
+
+      @Override
+      public long sequence() {
+        return sequence;
       }
 
       @Override
       public void write(IndexFiles.Piece piece) {
         for (ByteReader in = new ByteReader(piece.bytes()); in.hasMore(); ) {
-          entries.add(new KeyValueStore.Write(in.sized(), in.sized()));
+          arriving.add(new KeyValueStore.Write(in.sized(), in.sized()));
         }
       }
 
@@ -89,10 +114,11 @@ final class CopyableIndexes implements ShardIndex.Factory {
         pieces.getLast().sized(key).sized(value);
         return true;
       });
+      long sequence = index.progress().oldest();
       return new IndexFiles.Source() {
         @Override
-        public long begin() {
-          return 0;
+        public IndexFiles.Round begin(IndexFiles.Holding receiver) {
+          return new IndexFiles.Round(0, 0, sequence, List.of());
         }
 
         @Override
