@@ -35,7 +35,10 @@ public final class SearchesFirst implements AutoCloseable {
   enum Kind {
     COMPILER("C2 Compiler"),
 
-    /** The JVM may start one from a thread that is in the idle class, which it then inherits. */
+    /**
+     * It always goes first. Its work is a few seconds in all, and until that is done the raised
+     * threads run in the interpreter, fill the cores and would starve it.
+     */
     QUICK_COMPILER("C1 Compiler"),
 
     COMPACTION("rocksdb:low"),
@@ -83,7 +86,7 @@ public final class SearchesFirst implements AutoCloseable {
         Kind.COMPILER,
         hasRoom ? ThreadPriority.IDLE : ThreadPriority.USUAL,
         Kind.QUICK_COMPILER,
-        ThreadPriority.USUAL,
+        ThreadPriority.URGENT,
         Kind.COMPACTION,
         hasRoom ? ThreadPriority.IDLE : ThreadPriority.UPKEEP,
         Kind.QUERY,

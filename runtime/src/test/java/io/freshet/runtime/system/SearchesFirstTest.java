@@ -3,6 +3,7 @@ package io.freshet.runtime.system;
 import static io.freshet.runtime.system.SearchesFirst.Kind.COMPACTION;
 import static io.freshet.runtime.system.SearchesFirst.Kind.COMPILER;
 import static io.freshet.runtime.system.SearchesFirst.Kind.QUERY;
+import static io.freshet.runtime.system.SearchesFirst.Kind.QUICK_COMPILER;
 import static io.freshet.runtime.system.SearchesFirst.choose;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +40,13 @@ class SearchesFirstTest {
     assertThat(IntStream.range(0, 30).mapToObj(_ -> time.hasRoomAfter(0.8)).toList())
         .endsWith(true, true, true);
     assertThat(List.of(time.hasRoomAfter(0), time.hasRoomAfter(0.8))).containsExactly(false, true);
+  }
+
+  @Test
+  void theQuickCompilerIsNeverBehindTheThreadsThatWaitForItsCode() {
+    for (Load load : List.of(new Load(true, 0, 0), new Load(false, 0.1, 0), new Load(false, 1, 60))) {
+      assertThat(choose(load, true)).containsEntry(QUICK_COMPILER, ThreadPriority.URGENT);
+    }
   }
 
   @Test
