@@ -276,6 +276,11 @@ public final class Control {
     reports.searchReady(shard, ready);
   }
 
+  /** Whether this node's copies of a shard could stand in for another's. Any thread may call. */
+  public boolean hasCaughtUp(Placement at) {
+    return reports.hasCaughtUp(at, env.self());
+  }
+
   /**
    * Tells the cluster that this node is stopping, so that nobody waits to find out. Its replicas
    * stay its own. The future completes within a second, and never fails.

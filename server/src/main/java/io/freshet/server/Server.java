@@ -185,7 +185,7 @@ public final class Server implements AutoCloseable {
     return node.collections().stream()
         .flatMap(each ->
             Stream.ofNullable(backends.find(each.id().name()))
-                .map(backend -> new Served(backend, each::loading)))
+                .map(backend -> new Served(backend, each::loading, each.control()::hasCaughtUp)))
         .toList();
   }
 

@@ -1,18 +1,20 @@
 package io.freshet.control.node;
 
 import com.google.protobuf.ByteString;
+import io.freshet.control.Placement;
 import io.freshet.control.Warmth;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.GroupMembers;
 import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.ShardReport;
 import io.freshet.control.wire.Usage;
+import io.freshet.runtime.NodeId;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /** How this node's copies of one collection stand, as its heartbeats tell. */
@@ -20,8 +22,8 @@ public final class CopyReports {
   private final Runnable beatSoon;
   private final Map<Integer, GroupMembers> led = new TreeMap<>();
   private final Map<Integer, ShardReport> reports = new TreeMap<>();
-  private final Set<Integer> searchReady = new TreeSet<>();
-  private final Set<Integer> stagingReady = new TreeSet<>();
+  private final Set<Integer> searchReady = new ConcurrentSkipListSet<>();
+  private final Set<Integer> stagingReady = new ConcurrentSkipListSet<>();
   private final Map<Integer, Long> items = new TreeMap<>();
   private ByteString configuration = ByteString.EMPTY;
   private volatile @Nullable Usage usage;
@@ -34,6 +36,14 @@ public final class CopyReports {
     if (ready ? searchReady.add(shard) : searchReady.remove(shard)) {
       beatSoon.run();
     }
+  }
+
+  /**
+   * Whether each copy of the shard that this node should hold has caught up. Any thread may call.
+   */
+  public boolean hasCaughtUp(Placement at, NodeId self) {
+    return (!at.staging().contains(self) || stagingReady.contains(at.shard()))
+        && (!at.search().contains(self) || searchReady.contains(at.shard()));
   }
 
   /** It goes with the next regular heartbeat. */

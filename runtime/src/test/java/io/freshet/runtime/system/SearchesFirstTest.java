@@ -44,7 +44,8 @@ class SearchesFirstTest {
 
   @Test
   void theQuickCompilerIsNeverBehindTheThreadsThatWaitForItsCode() {
-    for (Load load : List.of(new Load(true, 0, 0), new Load(false, 0.1, 0), new Load(false, 1, 60))) {
+    for (Load load :
+        List.of(new Load(true, 0, 0), new Load(false, 0.1, 0), new Load(false, 1, 60))) {
       assertThat(choose(load, true)).containsEntry(QUICK_COMPILER, ThreadPriority.URGENT);
     }
   }

@@ -16,8 +16,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -44,11 +46,11 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
 
-  /** A copy that needs longer is being filled anew, and the gateway need not wait for that. */
+  /** Past this a node waits only for copies that a ready peer has. */
   private static final Duration WAIT_FOR_COPIES = Duration.ofSeconds(30);
 
   /** Clients that have sent so many requests did not wait, and warm the node by themselves. */
-  private static final int REQUESTS_OF_REAL_TRAFFIC = 1000;
+  private static final int REQUESTS_OF_REAL_TRAFFIC = 200;
 
   /**
    * A small cluster is restarted by people who wait for it, and gains less. Its nodes also stop
@@ -60,12 +62,6 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   /** With the cache the compiler knows what is hot, and has done the most urgent part by then. */
   private static final Duration LONGEST_WITH_THE_CACHE = Duration.ofSeconds(9);
-
-  /**
-   * When a whole fleet starts, no warm node can stand in for a cold hub. Clients that do not wait
-   * are answered meanwhile.
-   */
-  private static final Duration LONGEST_WHEN_A_FLEET_STARTS = Duration.ofSeconds(25);
 
   /** Code that is not compiled yet answers so many in time, beside a rehearsal. */
   private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
@@ -99,15 +95,16 @@ public final class Warming implements WarmUp, AutoCloseable {
   private volatile Warmth warmth = Warmth.COLD;
   private final RateLimiter whileWarming = RateLimiter.create(REQUESTS_A_SECOND_WHILE_WARMING);
   private volatile boolean hasOpenedIndexes;
+  private volatile boolean isWarm;
   private volatile boolean open;
   private volatile BooleanSupplier isSearched = () -> false;
   private volatile boolean closed;
   private volatile @Nullable Thread thread;
   private volatile @Nullable Thread rehearsal;
 
-  /** For a node with one collection. */
+  /** For a node with one collection, whose copies are current as soon as they are not behind. */
   public Warming(Backend backend, Supplier<Loading> loading) {
-    this(() -> List.of(new Served(backend, loading)));
+    this(() -> List.of(new Served(backend, loading, _ -> true)));
   }
 
   /**
@@ -154,12 +151,12 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /**
-   * Turns away the clients that a node cannot bear before it is ready. If no other gateway is ready
+   * Turns away the clients that a node cannot bear before it is warm. If no other gateway is ready
    * either, a warming node lets all in, and then stays open.
    */
   @Override
   public void admit() {
-    if (isReady()) {
+    if (isWarm || isReady()) {
       return;
     }
     if (!open && (warmth == Warmth.COLD || anotherGatewayIsReady())) {
@@ -221,33 +218,47 @@ public final class Warming implements WarmUp, AutoCloseable {
       enter.accept(Warmth.WARMING);
       awaitCopies(copies -> copies.opening() == 0);
       hasOpenedIndexes = true;
-      Thread rehearsing = once.get();
-      var _ = rehearsing.join(timeToRehearse(plan));
-      timeIsUp.set(true);
-      // On a busy machine a rehearsal may be slow to end, and the node does not wait for that.
-      var _ = rehearsing.join(CLEARING_UP);
+      if (!plan.hasCache() || !(hasRealTraffic() || isSearched.getAsBoolean())) {
+        Thread rehearsing = once.get();
+        Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+        var _ = rehearsing.join(plan.leftAfter(uptime));
+        timeIsUp.set(true);
+        // On a busy machine a rehearsal may be slow to end, and the node does not wait for that.
+        var _ = rehearsing.join(CLEARING_UP);
+      }
+      isWarm = true;
       // A ready node gets its leaderships back, and a rolling restart goes on to the next.
       awaitCopies(copies -> copies.behind().isEmpty());
+      for (Served each : collections.get()) {
+        awaitReliefOfPeers(each);
+      }
       return whole;
     } finally {
       timeIsUp.set(true);
     }
   }
 
-  private Duration timeToRehearse(Plan plan) {
-    boolean fleetStarts =
-        Understudy.Shape.like(backend.view().map()) == Understudy.Shape.FLEET
-            && !anotherGatewayIsReady();
-    return plan.hasCache() && fleetStarts
-        ? Comparators.min(plan.longest(), LONGEST_WHEN_A_FLEET_STARTS)
-        : plan.leftAfter(Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
+  private boolean hasRealTraffic() {
+    return requests.get() > REQUESTS_OF_REAL_TRAFFIC;
   }
 
-  /** It gives up once clients have been let in, since no other gateway is ready for them. */
+  /** Shards that are placed here meanwhile do not count, so it ends while the planner is busy. */
+  private void awaitReliefOfPeers(Served collection) throws InterruptedException {
+    Set<Integer> shards = new HashSet<>(collection.shardsThatLeanOnPeers());
+    if (!shards.isEmpty()) {
+      LOG.info("This node is ready once its copies of shards {} have caught up", shards);
+    }
+    while (!shards.isEmpty()
+        && collections.get().stream()
+            .anyMatch(each -> each.backend().equals(collection.backend()))) {
+      Thread.sleep(LOOK_PERIOD);
+      shards.retainAll(collection.shardsThatLeanOnPeers());
+    }
+  }
+
   private void awaitCopies(Predicate<Loading> done) throws InterruptedException {
     long deadline = System.nanoTime() + WAIT_FOR_COPIES.toNanos();
     while (!collections.get().stream().allMatch(each -> done.test(each.loading().get()))
-        && !open
         && System.nanoTime() - deadline < 0) {
       Thread.sleep(LOOK_PERIOD);
     }
@@ -288,10 +299,7 @@ public final class Warming implements WarmUp, AutoCloseable {
         plan,
         this::sample,
         Rehearsal.Pace.AT_THE_START,
-        () ->
-            timeIsUp.getAsBoolean()
-                || cpuNanos() > mostCpuNanos
-                || requests.get() > REQUESTS_OF_REAL_TRAFFIC);
+        () -> timeIsUp.getAsBoolean() || cpuNanos() > mostCpuNanos || hasRealTraffic());
   }
 
   /**

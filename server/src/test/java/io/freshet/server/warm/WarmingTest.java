@@ -31,6 +31,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -234,6 +235,34 @@ class WarmingTest {
   }
 
   @Test
+  void nodeIsNotReadyWhileAShardLeansOnItsPeersButTakesEveryRequest() throws Exception {
+    Path files = folder.resolve("emptied");
+    Semaphore looks = new Semaphore(0);
+    AtomicBoolean isWhole = new AtomicBoolean();
+    Served served =
+        new Served(
+            backend,
+            () -> CAUGHT_UP,
+            at -> {
+              looks.release();
+              return at.shard() != 1 || isWhole.get();
+            });
+    try (Warming warming = new Warming(() -> List.of(served))) {
+      warming.start(new Warming.Plan(Duration.ofSeconds(1), files, null, true), published::add);
+      assertThat(next()).isEqualTo(Warmth.WARMING);
+      while (!looks.tryAcquire(10, 50, TimeUnit.MILLISECONDS)) {
+        assertThat(published).isEmpty();
+      }
+      assertThat(warming.problems()).isNotEmpty();
+      IntStream.range(0, 300).forEach(_ -> warming.admit());
+
+      isWhole.set(true);
+      assertThat(next()).isEqualTo(Warmth.READY);
+    }
+    awaitRemoval(files);
+  }
+
+  @Test
   void withoutRehearsalNodeIsReadyAtOnceAndRemovesWhatACrashLeft() throws Exception {
     Path files = Files.createDirectories(folder.resolve("small/node-0")).getParent();
     try (Warming warming = new Warming(backend, () -> CAUGHT_UP)) {
@@ -254,7 +283,7 @@ class WarmingTest {
       for (Backend node : idle.backends()) {
         var _ =
             keepers.submit(() -> {
-              WordTableKeeper.keepAll(() -> List.of(new Served(node, () -> CAUGHT_UP)));
+              WordTableKeeper.keepAll(() -> List.of(new Served(node, () -> CAUGHT_UP, _ -> true)));
               return true;
             });
       }
