@@ -15,5 +15,10 @@
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.freshet</groupId>
+      <artifactId>freshet-model</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

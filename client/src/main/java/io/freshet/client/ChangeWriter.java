@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Sends changes in batches, and resends them until they have an answer. Changes to one item go in
  * the order of the calls.
  *
- * <p>Each item belongs to one of a few lanes, and a lane has one request under way. Whatever
- * arrives meanwhile makes up its next batch, so a lone change leaves at once.
+ * <p>Each item belongs to one lane, and a lane has one request under way. Whatever arrives
+ * meanwhile makes up its next batch, so a lone change leaves at once. Lanes are ranges of the hash
+ * that shards are ranges of, so a slow shard holds up only the lanes that overlap it.
  */
 public final class ChangeWriter implements AutoCloseable {
-  private static final int LANES = 4;
+  private static final int LANE_BITS = 4;
+  private static final int LANES = 1 << LANE_BITS;
   private static final int MAX_BATCH_LINES = 1000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_QUEUED_BYTES = 16 << 20;
@@ -93,7 +95,7 @@ public final class ChangeWriter implements AutoCloseable {
       throw FreshetException.interrupted();
     }
     try {
-      return enqueue(lanes.get(Math.floorMod(change.id().hashCode(), LANES)), change);
+      return enqueue(lanes.get(IdHash.of(change.id()) >>> (Integer.SIZE - LANE_BITS)), change);
     } catch (IllegalStateException refused) {
       room.release(weight(change));
       throw refused;

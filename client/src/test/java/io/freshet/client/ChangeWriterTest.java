@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.freshet.model.ItemId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,9 +24,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChangeWriterTest {
   private static final Change CHANGE = Change.add("a", "engagement", Map.of("views", 1));
+  private static final String OF_A_QUICK_SHARD = "quick";
+  private static final String OF_A_SLOW_SHARD = "slow";
   private static final String DOCUMENT = "{\"price\":1.000000000000000001,\"tax\":0.10}";
 
   private final HttpServer server =
@@ -51,7 +55,8 @@ class ChangeWriterTest {
       if (!body.isEmpty()) {
         received.add(body);
         exchange.getResponseHeaders().set("Content-Type", "application/x-ndjson");
-        reply = ("{\"outcome\":\"" + outcome.join() + "\"}\n").repeat((int) body.lines().count());
+        String said = body.contains(OF_A_QUICK_SHARD) && !body.contains(OF_A_SLOW_SHARD) ? "applied" : outcome.join();
+        reply = ("{\"outcome\":\"" + said + "\"}\n").repeat((int) body.lines().count());
       }
       exchange.sendResponseHeaders(200, reply.length());
       exchange.getResponseBody().write(reply.getBytes(UTF_8));
@@ -72,6 +77,25 @@ class ChangeWriterTest {
     writer.write(CHANGE).join();
     assertThat(received.getFirst()).contains("\"in-rounds:", "\"seq\":1}");
     assertThat(received.getLast()).contains("\"seq\":1000000000001}");
+  }
+
+  @Test
+  void aShardThatDoesNotAnswerHoldsUpNoOtherShardsChanges() {
+    List<CompletableFuture<WriteResult>> ofOtherShards = new ArrayList<>();
+    for (int item = 0; item < 400; item++) {
+      String id = "item-" + item;
+      // The first of four shards has the hashes that begin with two zeros.
+      boolean isSlow = ItemId.of(id).hash() >>> 30 == 0;
+      CompletableFuture<WriteResult> result =
+          writer.write(Change.add(id, isSlow ? OF_A_SLOW_SHARD : OF_A_QUICK_SHARD, Map.of("n", 1)));
+      if (!isSlow) {
+        ofOtherShards.add(result);
+      }
+    }
+
+    assertThat(ofOtherShards)
+        .hasSizeGreaterThan(250)
+        .allMatch(result -> result.join().outcome() == WriteResult.Outcome.APPLIED);
   }
 
   @Test
