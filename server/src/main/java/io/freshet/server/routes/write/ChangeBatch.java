@@ -25,7 +25,6 @@ import io.freshet.server.routes.MapProof;
 import io.freshet.server.security.Grant;
 import io.freshet.staging.Origin;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -50,6 +50,8 @@ final class ChangeBatch implements BulkTurns.Rows {
   static final int SLICE_LINES = 8192;
 
   static final int SLICE_BYTES = 2 << 20;
+
+  private static final int PARSED_AT_ONCE_BYTES = 512 << 10;
 
   /**
    * What a parsed line and its answer take on the heap: so much, and more for each of its bytes.
@@ -79,14 +81,18 @@ final class ChangeBatch implements BulkTurns.Rows {
     final int number;
     final int bytes;
 
-    /** A bulk row keeps its text until it is to be sent. */
+    /** What holds its text, until that is parsed. A bulk row's is not until it is to be sent. */
     byte @Nullable [] unparsed;
+
+    final int offset;
 
     @Nullable Change change;
     WriteResult result = BUSY;
 
-    Line(int number, int bytes) {
+    Line(int number, byte @Nullable [] unparsed, int offset, int bytes) {
       this.number = number;
+      this.unparsed = unparsed;
+      this.offset = offset;
       this.bytes = bytes;
     }
   }
@@ -153,11 +159,32 @@ final class ChangeBatch implements BulkTurns.Rows {
     tokenPrefix = Fence.prefix(configuration.epoch());
   }
 
-  /** Reads the body. Live changes are parsed as they arrive. */
+  /** Reads the body, and cuts it into lines. */
   CompletableFuture<Void> read() {
     AtomicLong packed = new AtomicLong();
     return call.stream(maxBodyBytes, more -> tryHold(more, packed.addAndGet(more)), this::accept)
         .thenRun(splitter::finish);
+  }
+
+  int bytes() {
+    return bytesRead;
+  }
+
+  /** Parses every line. Call it on the thread, which other requests get between two pieces. */
+  CompletableFuture<Boolean> parseAll(Executor thread) {
+    return parseFrom(0, thread);
+  }
+
+  private CompletableFuture<Boolean> parseFrom(int first, Executor thread) {
+    int next = first;
+    for (int bytes = 0; next < lines.size() && bytes < PARSED_AT_ONCE_BYTES; next++) {
+      parse(lines.get(next));
+      bytes += lines.get(next).bytes;
+    }
+    CompletableFuture<Integer> reached = CompletableFuture.completedFuture(next);
+    return next == lines.size()
+        ? CompletableFuture.completedFuture(true)
+        : reached.thenComposeAsync(from -> parseFrom(from, thread), thread);
   }
 
   /** Whether it has lines, and neither this node's memory nor staging had room for any. */
@@ -186,7 +213,7 @@ final class ChangeBatch implements BulkTurns.Rows {
       // The other lines are refused when they are sent again.
       slices.stop();
     }
-    return slices.take(rows, bytes, this::parseKept).stream()
+    return slices.take(rows, bytes, this::parse).stream()
         .map(Slices::changeOf)
         .map(meant)
         .toList();
@@ -216,13 +243,6 @@ final class ChangeBatch implements BulkTurns.Rows {
       slices.current().get(i).result = bounded(results.get(i));
     }
     slices.settled();
-  }
-
-  private void parseKept(Line line) {
-    if (line.unparsed != null) {
-      parse(line, line.unparsed, 0);
-      line.unparsed = null;
-    }
   }
 
   /** The version goes with the value, so that no client expects one whose value it has not seen. */
@@ -283,18 +303,17 @@ final class ChangeBatch implements BulkTurns.Rows {
       unread.set(lineNumber);
       return;
     }
-    Line line = new Line(lineNumber, length);
-    lines.add(line);
-    if (bulk) {
-      line.unparsed = Arrays.copyOfRange(bytes, offset, offset + length);
-    } else {
-      parse(line, bytes, offset);
-    }
+    lines.add(new Line(lineNumber, bytes, offset, length));
   }
 
-  private void parse(Line line, byte[] bytes, int offset) {
+  private void parse(Line line) {
+    byte[] text = line.unparsed;
+    if (text == null) {
+      return;
+    }
+    line.unparsed = null;
     try {
-      line.change = permitted(reader.read(bytes, offset, line.bytes));
+      line.change = permitted(reader.read(text, line.offset, line.bytes));
     } catch (InvalidInputException e) {
       misread.add(line);
       line.result = WriteResult.refused(Outcome.INVALID, String.valueOf(e.getMessage()));
@@ -397,7 +416,7 @@ final class ChangeBatch implements BulkTurns.Rows {
   }
 
   private static Line unreadLine(int number) {
-    Line line = new Line(number, 0);
+    Line line = new Line(number, null, 0, 0);
     line.result = NO_MEMORY;
     return line;
   }

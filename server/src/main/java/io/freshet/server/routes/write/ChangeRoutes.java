@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -38,6 +39,7 @@ public final class ChangeRoutes {
   private final Backend backend;
   private final OutcomeCounters counters;
   private final BulkTurns bulkTurns;
+  private final Readers readers;
 
   /** Shards' sequences that staging has been seen to reach. */
   private volatile Fence reached = Fence.NONE;
@@ -45,6 +47,7 @@ public final class ChangeRoutes {
   public ChangeRoutes(Backend backend, OutcomeCounters counters) {
     this.counters = counters;
     this.backend = backend;
+    this.readers = new Readers(backend.environment().workers());
     this.bulkTurns =
         new BulkTurns(
             (configuration, origin, rows) -> backend.sources().write(configuration, origin, rows),
@@ -90,18 +93,17 @@ public final class ChangeRoutes {
     return batch
         .read()
         .thenCompose(_ -> requireReached(asOf.merge(correct)))
-        .thenComposeAsync(
+        .thenCompose(
             _ ->
                 origin.bulk()
-                    ? submitBulk(call, configuration, origin, batch)
+                    ? submitBulk(configuration, origin, batch)
                         .thenComposeAsync(
                             done ->
                                 reload == null
                                     ? completedFuture(done)
                                     : markSeen(call, origin, batch, reload, asOf, correct),
                             call.eventLoop())
-                    : submit(call, configuration, origin, batch),
-            call.eventLoop())
+                    : submitLive(call, configuration, origin, batch))
         .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)))
         .thenApply(reply -> origin.bulk() ? sayingHowBusy(reply) : reply);
@@ -231,10 +233,11 @@ public final class ChangeRoutes {
   }
 
   private CompletableFuture<Boolean> submitBulk(
-      Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
+      Configuration configuration, Origin origin, ChangeBatch batch) {
     long refusedAt = System.nanoTime() + PAUSE_WHEN_FULL.toNanos();
-    return bulkTurns
-        .send(configuration, origin, batch, call.eventLoop())
+    Executor thread = readers.ofBulk();
+    return completedFuture(batch)
+        .thenComposeAsync(rows -> bulkTurns.send(configuration, origin, rows, thread), thread)
         .thenCompose(done ->
             batch.isAllThrottled()
                 ? new CompletableFuture<Boolean>()
@@ -242,8 +245,16 @@ public final class ChangeRoutes {
                 : completedFuture(done));
   }
 
-  private CompletableFuture<Boolean> submit(
+  private CompletableFuture<Boolean> submitLive(
       Call call, Configuration configuration, Origin origin, ChangeBatch batch) {
+    Executor thread = readers.ofLive(batch.bytes(), call.eventLoop());
+    return completedFuture(batch)
+        .thenComposeAsync(lines -> lines.parseAll(thread), thread)
+        .thenCompose(_ -> submit(configuration, origin, batch, thread));
+  }
+
+  private CompletableFuture<Boolean> submit(
+      Configuration configuration, Origin origin, ChangeBatch batch, Executor thread) {
     List<Change> slice =
         origin.isAtomic()
             ? batch.allOrNone()
@@ -259,8 +270,8 @@ public final class ChangeRoutes {
               batch.settle(results);
               return origin.isAtomic()
                   ? completedFuture(true)
-                  : submit(call, configuration, origin, batch);
+                  : submit(configuration, origin, batch, thread);
             },
-            call.eventLoop());
+            thread);
   }
 }

@@ -5,7 +5,7 @@ import java.io.ByteArrayOutputStream;
 
 /** Cuts a stream of chunks into lines. Only a line that spans two chunks is copied. */
 final class LineSplitter {
-  /** Takes a line without its line feed. The array is only lent. */
+  /** Takes a line without its line feed. Nobody changes the array afterwards. */
   interface Receiver {
     void line(byte[] bytes, int offset, int length);
   }

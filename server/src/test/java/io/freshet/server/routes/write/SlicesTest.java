@@ -63,7 +63,7 @@ class SlicesTest {
   private static Slices slicesOf(Change... changes) {
     List<Line> lines = new ArrayList<>();
     for (Change change : changes) {
-      lines.add(new Line(lines.size() + 1, 1));
+      lines.add(new Line(lines.size() + 1, null, 0, 1));
       lines.getLast().change = change;
     }
     return new Slices(CONFIGURATION, lines, false);
