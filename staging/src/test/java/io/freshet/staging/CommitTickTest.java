@@ -11,6 +11,7 @@ import io.freshet.model.WriteResult;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.staging.leader.Crowding;
+import io.freshet.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -170,6 +171,28 @@ class CommitTickTest {
     assertThat(rowsASecond(rows, 2)).isBetween(2000, 2850);
     cluster.world.runFor(Duration.ofSeconds(3));
     assertThat(rowsASecond(rows, 2)).isGreaterThan(7000);
+  }
+
+  @Test
+  void theLeastRateOfBulkRowsHoldsOnALeaderThatStalls() {
+    reportSearches(20, () -> true);
+    startPeak();
+    int[] rows = {0};
+    for (int i = 0; i < 16; i++) {
+      importInTurn(rows);
+    }
+    cluster.world.runFor(Duration.ofSeconds(3));
+    SimulatedNode leader = cluster.node(cluster.leaderOf(0));
+    int before = rows[0];
+
+    for (int stall = 0; stall < 10; stall++) {
+      leader.pause();
+      cluster.world.runFor(Duration.ofMillis(250));
+      leader.resume();
+      cluster.world.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat((rows[0] - before) / 5).isGreaterThan(1900);
   }
 
   @Test

@@ -19,10 +19,8 @@ import io.freshet.staging.wire.WriteRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +40,11 @@ final class HubRoutes {
   /** Longer than a leader keeps a live write. */
   private static final Duration TIMEOUT = StagingMethods.SLOW_COMMIT_WAIT.plusMillis(800);
 
-  /** A hub is probed once a call is this old, and given up if the probe is open as long again. */
-  private static final Duration SUSPICION = Duration.ofMillis(200);
+  /**
+   * A hub is probed once a call is this old, and given up if the probe is open as long again. Its
+   * silence holds up many shards, and going round it costs only messages, so this is short.
+   */
+  private static final Duration SUSPICION = Duration.ofMillis(100);
 
   private static final Duration SHUN_TIME = Duration.ofSeconds(10);
 
@@ -56,7 +57,6 @@ final class HubRoutes {
   private final StepTimer writeTimes;
 
   private final Map<NodeId, Long> failedAtNanos = new HashMap<>();
-  private final Set<Call> underWay = new LinkedHashSet<>();
   private List<Part> pending = new ArrayList<>();
 
   HubRoutes(Environment env, ClusterView cluster, WriteMerger direct) {
@@ -65,8 +65,6 @@ final class HubRoutes {
     this.cluster = cluster;
     this.direct = direct;
     this.writeTimes = StepTimer.ofChanges(env, "write");
-
-    loop.repeat(SUSPICION.dividedBy(2), () -> List.copyOf(underWay).forEach(Call::watch));
   }
 
   /** As {@link WriteSender#send}. The requests of one task of the loop go together. */
@@ -90,15 +88,14 @@ final class HubRoutes {
 
   private void flush() {
     ClusterMap map = requireNonNull(cluster.map());
-    int hubs = Math.ceilDiv(map.shards().size(), SHARDS_A_HUB);
     Map<Integer, List<Part>> byHub = new TreeMap<>();
     for (Part part : pending) {
-      byHub.computeIfAbsent(part.request().getShard() % hubs, _ -> new ArrayList<>()).add(part);
+      byHub.computeIfAbsent(hubNumber(map, part.request().getShard()), _ -> new ArrayList<>()).add(part);
     }
     pending = new ArrayList<>();
     failedAtNanos.values().removeIf(at -> loop.nanoTime() - at > SHUN_TIME.toNanos());
     byHub.forEach((number, parts) -> {
-      NodeId hub = spanManyShards(parts) ? hubOf(map, number, hubs) : null;
+      NodeId hub = spanManyShards(parts) ? hubOf(map, number) : null;
       if (hub == null || failedAtNanos.containsKey(hub)) {
         sendDirect(parts);
       } else {
@@ -107,15 +104,23 @@ final class HubRoutes {
     });
   }
 
+  /** Neighbours share a hub, since a client that sends by ranges of the hash spans only those. */
+  private static int hubNumber(ClusterMap map, int shard) {
+    int shards = map.shards().size();
+    return shard * Math.ceilDiv(shards, SHARDS_A_HUB) / shards;
+  }
+
   private static boolean spanManyShards(List<Part> parts) {
     return parts.stream().mapToInt(part -> part.request().getShard()).distinct().count()
         >= LEAST_REQUESTS;
   }
 
   /** A follower of one of its shards, since leaders have more to do. */
-  private static @Nullable NodeId hubOf(ClusterMap map, int number, int hubs) {
-    for (int shard = number; shard < map.shards().size(); shard += hubs) {
-      Placement placement = map.placement(shard);
+  private static @Nullable NodeId hubOf(ClusterMap map, int number) {
+    for (Placement placement : map.shards()) {
+      if (hubNumber(map, placement.shard()) != number) {
+        continue;
+      }
       NodeInfo node = map.nodes().get(placement.staging().get(1 % placement.staging().size()));
       if (node != null && node.isReady() && !node.slow() && !node.draining()) {
         return node.id();
@@ -132,7 +137,8 @@ final class HubRoutes {
   private final class Call {
     private final NodeId hub;
     private final List<Part> parts;
-    private final long sentAtNanos = loop.nanoTime();
+    private Loop.Timer watch = loop.schedule(SUSPICION, this::probe);
+    private boolean isOver;
 
     Call(NodeId hub, List<Part> parts) {
       this.hub = hub;
@@ -142,7 +148,6 @@ final class HubRoutes {
     void start() {
       WriteRequests.Builder requests = WriteRequests.newBuilder();
       parts.forEach(part -> requests.addRequests(part.request()));
-      underWay.add(this);
       Futures.guard(
           loop,
           env.rpc()
@@ -151,7 +156,7 @@ final class HubRoutes {
     }
 
     private boolean answer(WriteReplies replies) {
-      if (underWay.remove(this)) {
+      if (end()) {
         for (int i = 0; i < parts.size(); i++) {
           parts.get(i).reply().complete(replies.getReplies(i));
         }
@@ -159,18 +164,26 @@ final class HubRoutes {
       return true;
     }
 
-    void watch() {
-      if (loop.nanoTime() - sentAtNanos > SUSPICION.toNanos()) {
-        if (env.rpc().isDetoured(hub) || env.rpc().silence(hub).compareTo(SUSPICION) >= 0) {
-          giveUp();
-        } else {
-          env.rpc().suspect(hub);
-        }
+    private void probe() {
+      Duration left = SUSPICION.minus(env.rpc().silence(hub));
+      if (env.rpc().isDetoured(hub) || !left.isPositive()) {
+        giveUp();
+      } else {
+        env.rpc().suspect(hub);
+        watch = loop.schedule(left, this::probe);
       }
     }
 
+    /** Says whether it had not ended before. */
+    private boolean end() {
+      boolean wasOpen = !isOver;
+      isOver = true;
+      watch.cancel();
+      return wasOpen;
+    }
+
     private boolean giveUp() {
-      if (underWay.remove(this)) {
+      if (end()) {
         failedAtNanos.put(hub, loop.nanoTime());
         parts.forEach(part ->
             Futures.forward(

@@ -36,6 +36,12 @@ final class BulkRate {
   /** Credit for about a tick can be saved up. */
   private static final Duration BURST = Duration.ofMillis(60);
 
+  /**
+   * So much can be saved up at any rate. Rows come in bursts when their sender has waited for
+   * another shard, and a job whose shards all lost that time would run well below their rates.
+   */
+  private static final double LEAST_BURST_ROWS = 1000;
+
   private final double besideManySearches;
   private double rowsASecond = Double.POSITIVE_INFINITY;
   private double growth = MOST_GROWTH;
@@ -107,7 +113,8 @@ final class BulkRate {
       return Long.MAX_VALUE;
     }
     double earned = rowsASecond * (nowNanos - creditedAtNanos) / 1e9;
-    credit = Math.min(credit + earned, rowsASecond * BURST.toNanos() / 1e9);
+    double most = Math.max(LEAST_BURST_ROWS, rowsASecond * BURST.toNanos() / 1e9);
+    credit = Math.min(credit + earned, most);
     creditedAtNanos = nowNanos;
     return (long) credit;
   }
