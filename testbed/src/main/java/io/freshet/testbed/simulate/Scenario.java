@@ -48,6 +48,9 @@ public enum Scenario {
   /** A fleet's searches are timed, on hosts that take time from its machines as real ones did. */
   BUSY_HOSTS(12),
 
+  /** The same for its changes and bulk rows. */
+  BUSY_SOURCES(15),
+
   /** Each link is cut in turn, and each disk fails, while every write must stay fresh. */
   ONE_PART(5),
   /** The same with one assembler and one search node, so that no other can take their place. */
@@ -83,7 +86,7 @@ public enum Scenario {
           Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS ->
+      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS, BUSY_SOURCES ->
           Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
@@ -118,6 +121,7 @@ public enum Scenario {
       case OVERLOAD -> new OverloadScript(simulation).play();
       case UNEVEN -> new UnevenScript(simulation).play();
       case BUSY_HOSTS -> new BusyHostsScript(simulation).play();
+      case BUSY_SOURCES -> new BusySourcesScript(simulation).play();
       case RECOVERY -> new RecoveryScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }
