@@ -55,7 +55,10 @@ class ChangeWriterTest {
       if (!body.isEmpty()) {
         received.add(body);
         exchange.getResponseHeaders().set("Content-Type", "application/x-ndjson");
-        String said = body.contains(OF_A_QUICK_SHARD) && !body.contains(OF_A_SLOW_SHARD) ? "applied" : outcome.join();
+        String said =
+            body.contains(OF_A_QUICK_SHARD) && !body.contains(OF_A_SLOW_SHARD)
+                ? "applied"
+                : outcome.join();
         reply = ("{\"outcome\":\"" + said + "\"}\n").repeat((int) body.lines().count());
       }
       exchange.sendResponseHeaders(200, reply.length());

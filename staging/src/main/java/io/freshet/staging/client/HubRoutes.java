@@ -90,7 +90,9 @@ final class HubRoutes {
     ClusterMap map = requireNonNull(cluster.map());
     Map<Integer, List<Part>> byHub = new TreeMap<>();
     for (Part part : pending) {
-      byHub.computeIfAbsent(hubNumber(map, part.request().getShard()), _ -> new ArrayList<>()).add(part);
+      byHub
+          .computeIfAbsent(hubNumber(map, part.request().getShard()), _ -> new ArrayList<>())
+          .add(part);
     }
     pending = new ArrayList<>();
     failedAtNanos.values().removeIf(at -> loop.nanoTime() - at > SHUN_TIME.toNanos());

@@ -23,11 +23,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Times a fleet's changes and bulk rows, at the full size's rates for each shard, on {@link Hosts}
@@ -70,7 +70,8 @@ final class BusySourcesScript {
 
     @Override
     public String toString() {
-      return String.format(Locale.ROOT, "median %.0f ms, p99 %.0f, slowest %.0f", median, p99, slowest);
+      return String.format(
+          Locale.ROOT, "median %.0f ms, p99 %.0f, slowest %.0f", median, p99, slowest);
     }
   }
 
@@ -124,8 +125,8 @@ final class BusySourcesScript {
     List<TimedWriters> all = Stream.concat(live.stream(), bulk.stream()).toList();
     all.forEach(TimedWriters::stop);
     simulation.heal();
-    simulation.await(
-        () -> Optional.of("batches are open").filter(_ -> !all.stream().allMatch(TimedWriters::isDone)));
+    simulation.await(() ->
+        Optional.of("batches are open").filter(_ -> !all.stream().allMatch(TimedWriters::isDone)));
     simulation.traffic.start();
   }
 

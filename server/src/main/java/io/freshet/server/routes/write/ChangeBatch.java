@@ -213,10 +213,7 @@ final class ChangeBatch implements BulkTurns.Rows {
       // The other lines are refused when they are sent again.
       slices.stop();
     }
-    return slices.take(rows, bytes, this::parse).stream()
-        .map(Slices::changeOf)
-        .map(meant)
-        .toList();
+    return slices.take(rows, bytes, this::parse).stream().map(Slices::changeOf).map(meant).toList();
   }
 
   /** An atomic request's changes. A line that was not read may be of any item, so then none go. */

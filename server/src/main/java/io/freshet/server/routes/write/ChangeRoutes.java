@@ -93,17 +93,16 @@ public final class ChangeRoutes {
     return batch
         .read()
         .thenCompose(_ -> requireReached(asOf.merge(correct)))
-        .thenCompose(
-            _ ->
-                origin.bulk()
-                    ? submitBulk(configuration, origin, batch)
-                        .thenComposeAsync(
-                            done ->
-                                reload == null
-                                    ? completedFuture(done)
-                                    : markSeen(call, origin, batch, reload, asOf, correct),
-                            call.eventLoop())
-                    : submitLive(call, configuration, origin, batch))
+        .thenCompose(_ ->
+            origin.bulk()
+                ? submitBulk(configuration, origin, batch)
+                    .thenComposeAsync(
+                        done ->
+                            reload == null
+                                ? completedFuture(done)
+                                : markSeen(call, origin, batch, reload, asOf, correct),
+                        call.eventLoop())
+                : submitLive(call, configuration, origin, batch))
         .thenCompose(_ -> batch.proveRefusals(proof))
         .thenApply(_ -> batch.reply(counts -> counters.add(origin, counts)))
         .thenApply(reply -> origin.bulk() ? sayingHowBusy(reply) : reply);
