@@ -156,4 +156,4 @@ Their authors and their testers, all of them models, noted these. They come from
 | Pairing | `RandomRebootsTest` cuts no link for a minute, so its pairings are never one-sided. After a one-sided one, a node may stay bound to a partner that was moved away, and need `vouch`. Pairing has not run beside a split |
 | Recovery | It has not run beside Debezium, a compacted topic or a restore. Without a surviving member, the record of how ids are spelled is lost. With five copies its message says "of three members" |
 | Benchmark | `bench` once stopped at its start, because `taskset` failed on a process id that had just ended (seen) |
-| The audit | A background audit's repair is counted only after its write. If the write is sent twice, or the shard gets another leader just then, `status` shows no repair. `ParentSourcesTest` once saw a ban repaired in time and not counted, and the cause was not confirmed |
+| The audit | A background audit's repair is counted only after its write. If the shard gets another leader just then, `status` shows no repair |

@@ -1,5 +1,8 @@
 package io.freshet.sources.resolve;
 
+import java.util.function.Predicate;
+import java.util.HashMap;
+import io.freshet.model.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -85,6 +88,7 @@ public final class LookupCheck implements Check {
     long askedAt = System.nanoTime();
     cells.byId().keySet().forEach(id -> answers.put(id, ask(id)));
     List<Change> newer = new ArrayList<>();
+    Map<ItemId, Found> replies = new HashMap<>();
     List<String> problems = new ArrayList<>();
     for (Map.Entry<ItemId, Row> held : cells.rows().entrySet()) {
       try {
@@ -99,12 +103,24 @@ public final class LookupCheck implements Check {
                   .formatted(Names.quote(held.getKey().toString())));
         } else {
           repair.ifPresent(newer::add);
+          replies.put(held.getKey(), found);
         }
       } catch (RuntimeException e) {
         problems.add(describe(e));
       }
     }
-    List<Missed> missed = newer.isEmpty() ? List.of() : announce(newer, problems);
+    List<Missed> missed = List.of();
+    if (!newer.isEmpty()) {
+      Thread.sleep(GRACE);
+      Map<ItemId, Row> later = place.scan(context, group, rows).rows();
+      missed =
+          announce(
+              newer,
+              id ->
+                  later.containsKey(id)
+                      && repair(id, later.get(id), requireNonNull(replies.get(id))).isPresent(),
+              problems);
+    }
     return new Page(
         answers.size() - problems.size(),
         problems.size(),
@@ -169,20 +185,28 @@ public final class LookupCheck implements Check {
     return System.nanoTime() - since < longestLag.toNanos();
   }
 
-  /** Staging's answer tells a version that was missed from one that has arrived meanwhile. */
-  private List<Missed> announce(List<Change> newer, List<String> problems)
+  /**
+   * Gives the versions that were missed, and not those that have arrived meanwhile.
+   *
+   * @param wasLacking as of just before. A slow write is sent twice, and is then its own duplicate
+   */
+  private List<Missed> announce(
+      List<Change> newer, Predicate<ItemId> wasLacking, List<String> problems)
       throws InterruptedException {
-    Thread.sleep(GRACE);
     List<WriteResult> results =
         Task.await(context.writer().write(context.configuration(), Origin.live("audit"), newer));
     List<Missed> missed = new ArrayList<>();
     for (int i = 0; i < newer.size(); i++) {
       Change.Versioned one = (Change.Versioned) newer.get(i).lifeless();
-      switch (results.get(i).outcome()) {
-        case APPLIED ->
+      Outcome outcome = results.get(i).outcome();
+      switch (outcome) {
+        case APPLIED, DUPLICATE, SUPERSEDED -> {
+          if (outcome == Outcome.APPLIED || wasLacking.test(one.id())) {
             missed.add(new Missed(one.id().toString(), group.name(), one.version().toString()));
-        case DUPLICATE, SUPERSEDED, DELETED -> {}
-        default -> problems.add("staging answers " + results.get(i).outcome().label());
+          }
+        }
+        case DELETED -> {}
+        default -> problems.add("staging answers " + outcome.label());
       }
     }
     return missed;

@@ -1,5 +1,7 @@
 package io.freshet.testbed.sources;
 
+import io.freshet.sources.audit.SourceAudits;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -169,11 +171,35 @@ class LookupTest {
     });
   }
 
-  private void audit() {
+  @Test
+  void auditCountsARepairWhoseWriteWasSentTwiceAndNoEventThatWasOnItsWay() {
+    start(REPLICA + ", audit_per_second: 0");
+    int group = rig.group("moderation");
+    for (String id : List.of("late", "missed")) {
+      rig.write(new Change.Put(ItemId.of(id), group, Version.of(6), Fields.of("ok")));
+    }
+    rig.arrivesTwice = origin -> origin.equals(Origin.live("audit"));
+    handler =
+        request -> {
+          if (request.uri().endsWith("/late")) {
+            rig.write(new Change.Put(ItemId.of("late"), group, Version.of(7), Fields.of("ok")));
+          }
+          return found(7, "ok");
+        };
+
+    assertThat(audit()).containsExactly("missed");
+  }
+
+  /** Gives the ids that it has repaired. */
+  private List<String> audit() {
+    List<String> repaired = new ArrayList<>();
     String cursor = null;
     do {
-      cursor = rig.sources.audit(cursor).join().cursor();
+      SourceAudits.Answer page = rig.sources.audit(cursor).join();
+      page.missed().forEach(missed -> repaired.add(missed.id()));
+      cursor = page.cursor();
     } while (cursor != null);
+    return repaired;
   }
 
   @Test

@@ -54,6 +54,7 @@ final class Rig implements AutoCloseable {
   volatile Predicate<Origin> throttle = _ -> false;
   volatile Predicate<Change> tooLarge = _ -> false;
   volatile Predicate<Change> lacksRoom = _ -> false;
+  volatile Predicate<Origin> arrivesTwice = _ -> false;
   volatile Runnable afterEachWrite = () -> {};
   volatile boolean roomForLetters = true;
   volatile int shardOfDebts;
@@ -153,6 +154,9 @@ final class Rig implements AutoCloseable {
           private WriteResult writeOne(Configuration configuration, Origin origin, Change change) {
             if (lacksRoom.test(change.unplaced())) {
               return WriteResult.refused(Outcome.THROTTLED, "the disk is nearly full");
+            }
+            if (arrivesTwice.test(origin)) {
+              var _ = super.write(configuration, origin, List.of(change)).join();
             }
             WriteResult result =
                 super.write(configuration, origin, List.of(change)).join().getFirst();
