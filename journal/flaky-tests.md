@@ -72,3 +72,13 @@ reproduced a short count: the test ignored its load's answer, which had `unavail
 That the node refused it for the moment is a guess. The test now sends a report again after a 429 or a 5xx, as an importer does, and prints any other refusal.
 
 `JavaScriptClientsTest.theSearchkitPageWorksInABrowser` once found no highlights. It had waited only for the count of hits, and the page searches at each key, so it probably read the answer to a part of the word. It now waits for the same ten highlights.
+
+## A folder that could not be deleted
+
+`DebeziumListTest` once failed with "Failed to close extension context", which is JUnit failing to delete a test's folder. Letting JUnit ignore that would have hidden [a fault of the product](bugs/stopped-comparison-goes-on.md): a stopped comparison ran on.
+Forty repeats all passed. A line that printed each thread that outlived its `Task` showed the fault in 38 of them, so look for the state that makes a failure possible, and not for the failure.
+
+## A repair that was not counted
+
+The audit of a lookup counted a repair only if staging answered `applied`. A write that is slow is sent twice, and may then be answered `duplicate`. That this happened in the one failure of `ParentSourcesTest` is inferred.
+The audit now reads the rows again just before it writes, and counts what they still lack, as that of tables does. `LookupTest` applies the write twice, and fails without the change.

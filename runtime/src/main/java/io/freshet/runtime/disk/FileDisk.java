@@ -220,10 +220,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     return stores.peek(resolve(store), key);
   }
 
+  /** A thread that outlives the node makes none, since the place may be another's by then. */
   @Override
   public Path folder(String name) {
     Path folder = resolve(name);
-    Io.run("create", folder, () -> DurableFiles.createFolders(folder));
+    Io.run("create", folder, () -> claim.createFolders(folder));
     return folder;
   }
 

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** One node's hold on a data folder whose level its release has. */
 final class FolderClaim implements AutoCloseable {
@@ -23,6 +25,7 @@ final class FolderClaim implements AutoCloseable {
 
   private final Path folder;
   private final FileChannel lock;
+  private final ReadWriteLock ending = new ReentrantReadWriteLock();
   private int level;
 
   private FolderClaim(Path folder, FileChannel lock) {
@@ -112,11 +115,29 @@ final class FolderClaim implements AutoCloseable {
     }
   }
 
+  /** It fails once the claim has ended. */
+  void createFolders(Path inner) throws IOException {
+    ending.readLock().lock();
+    try {
+      if (!lock.isOpen()) {
+        throw new IOException("the node has stopped");
+      }
+      DurableFiles.createFolders(inner);
+    } finally {
+      ending.readLock().unlock();
+    }
+  }
+
   @Override
   public void close() throws IOException {
-    if (lock.isOpen()) {
-      lock.close();
-      CLAIMED.remove(folder);
+    ending.writeLock().lock();
+    try {
+      if (lock.isOpen()) {
+        lock.close();
+        CLAIMED.remove(folder);
+      }
+    } finally {
+      ending.writeLock().unlock();
     }
   }
 }

@@ -69,6 +69,14 @@ class FileDiskTest {
   }
 
   @Test
+  void closedDiskMakesNoFolder() {
+    disk.close();
+
+    assertThatThrownBy(() -> disk.folder("late")).hasMessageContaining("the node has stopped");
+    assertThat(folder.resolve("late")).doesNotExist();
+  }
+
+  @Test
   void opensThoughTheTrashCannotBeMadeAndMakesItLater() throws IOException {
     disk.folder("doomed");
     disk.close();

@@ -4,6 +4,7 @@ import io.freshet.model.config.Setting;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Secrets;
 import io.freshet.sources.support.Settings;
+import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -139,8 +140,6 @@ final class KafkaClients {
   }
 
   static void close(KafkaConsumer<byte[], byte[]> consumer) {
-    // The client cannot close on an interrupted thread, and whoever interrupted it is done with it.
-    Thread.interrupted();
-    consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+    Task.despiteInterrupt(() -> consumer.close(CloseOptions.timeout(Duration.ofSeconds(1))));
   }
 }

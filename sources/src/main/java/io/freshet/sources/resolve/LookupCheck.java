@@ -1,8 +1,5 @@
 package io.freshet.sources.resolve;
 
-import java.util.function.Predicate;
-import java.util.HashMap;
-import io.freshet.model.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -12,6 +9,7 @@ import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.LifeVersion;
+import io.freshet.model.Outcome;
 import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
@@ -27,11 +25,13 @@ import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Finds the values that a lookup holds in a newer version than staging has heard of, and announces

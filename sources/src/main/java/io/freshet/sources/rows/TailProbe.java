@@ -3,6 +3,7 @@ package io.freshet.sources.rows;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.freshet.sources.support.Task;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -169,8 +170,6 @@ public final class TailProbe implements AutoCloseable {
 
   @Override
   public void close() {
-    // The client cannot close on an interrupted thread.
-    Thread.interrupted();
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    Task.despiteInterrupt(() -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
   }
 }

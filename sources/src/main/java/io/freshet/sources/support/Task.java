@@ -63,6 +63,18 @@ public final class Task implements Running {
     }
   }
 
+  /** Runs a step that an interrupted thread cannot take, and keeps the interrupt for the caller. */
+  public static void despiteInterrupt(Runnable step) {
+    boolean wasInterrupted = Thread.interrupted();
+    try {
+      step.run();
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
   private void keepRunning(Activity activity, Work work) {
     Backoff backoff = new Backoff(Duration.ofMillis(100), LONGEST_PAUSE);
     while (!closed) {
@@ -97,5 +109,16 @@ public final class Task implements Running {
   public void close() {
     interrupt();
     Uninterruptibles.joinUninterruptibly(thread, CLOSE_WAIT);
+    if (thread.isAlive()) {
+      Thread.startVirtualThread(this::insist);
+    }
+  }
+
+  /** A library may have swallowed the interrupt, and closed work must not go on for ever. */
+  private void insist() {
+    while (thread.isAlive()) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, LONGEST_PAUSE);
+    }
   }
 }

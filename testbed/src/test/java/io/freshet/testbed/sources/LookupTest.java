@@ -1,7 +1,5 @@
 package io.freshet.testbed.sources;
 
-import io.freshet.sources.audit.SourceAudits;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Change;
@@ -11,6 +9,7 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.runtime.Defence;
+import io.freshet.sources.audit.SourceAudits;
 import io.freshet.staging.Origin;
 import io.freshet.testbed.load.Tasks;
 import io.freshet.testbed.sources.JsonServer.Reply;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
