@@ -55,6 +55,11 @@ public record Costs(
           Duration.ZERO,
           1);
 
+  /** The same, but so many times as slow at first, until it has done so much work. */
+  public Costs cooled(double times, Duration work) {
+    return new Costs(task, packet, kilobyte, handshake, times, work, slowness);
+  }
+
   public Costs slowedBy(double factor) {
     return new Costs(task, packet, kilobyte, handshake, coldSlowdown, warming, slowness * factor);
   }

@@ -69,6 +69,7 @@ final class Processor {
   private Costs costs;
   private @Nullable Line running;
   private long worked;
+  private long workedWhenCold;
   private double shareTaken;
   private long sampledAt;
   private long workedWhenSampled;
@@ -82,6 +83,7 @@ final class Processor {
 
   void setCosts(Costs costs) {
     this.costs = costs;
+    workedWhenCold = worked;
   }
 
   void setShareTaken(double share) {
@@ -143,7 +145,9 @@ final class Processor {
   /** Gives the time that so much warm work takes now. */
   @SuppressWarnings("ReferenceEquality")
   long spend(long warmNanos) {
-    double coldness = Math.max(0, 1 - (double) worked / (double) (costs.warming().toNanos() + 1));
+    double coldness =
+        Math.max(
+            0, 1 - (double) (worked - workedWhenCold) / (double) (costs.warming().toNanos() + 1));
     long nanos =
         (long)
             ((double) warmNanos * costs.slowness() * (1 + (costs.coldSlowdown() - 1) * coldness));

@@ -151,7 +151,6 @@ public final class QueryCoordinator {
     this.means =
         new SearchRun.Means(replicas, leases, times, new LongReranks(environment), rankings);
     this.ownFetches = new OwnFetches(environment, replicas, times);
-    this.batches = new SearchBatches(replicas, leases, reads);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.wordErasure = new WordErasure(environment, cluster, metadata, statistics);
@@ -162,6 +161,7 @@ public final class QueryCoordinator {
     cluster.watch(map ->
         List.of(admission, hubAdmission).forEach(one -> one.spreadOver(replicas.width(map))));
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
+    this.batches = new SearchBatches(replicas, leases, reads, hub.timetable());
     environment.rpc().serve(Hub.SEARCH, (_, search) -> receive(search));
     QueryRelay.serve(environment, cluster, replicas);
     loop.repeat(Duration.ofSeconds(1), this::keepInTouch);

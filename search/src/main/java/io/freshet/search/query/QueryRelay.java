@@ -11,6 +11,7 @@ import io.freshet.model.Cut;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.UnavailableException;
+import io.freshet.search.query.aggregate.Tallies;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.OpenCalls;
@@ -21,6 +22,7 @@ import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.search.query.wire.ShardCut;
+import io.freshet.search.query.wire.TallyBucket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -72,8 +74,9 @@ final class QueryRelay {
             .allMatch(at -> at.equals(attempt.cutOf(at.getShard())))) {
       return failedFuture(new UnavailableException("its map is not the gateway's"));
     }
+    Scatter scatter = new Scatter(replicas, attempt, some -> callFor(request, some));
     CompletableFuture<RelayedReplies> answer =
-        new Scatter(replicas, attempt, some -> callFor(request, some))
+        (ServedCall.readsById(request) ? scatter : scatter.sharedBy(request.getLot()))
             .ask(shards)
             .thenApply(gathered -> pack(gathered, request, attempt.map().isSince07()));
     replicas.survey(attempt.map(), shards);
@@ -124,18 +127,19 @@ final class QueryRelay {
   /**
    * Leaves only the best hits. The replies that the hub need not look at one by one become one.
    *
-   * @param joinsHits whether the hub knows that a joined reply has kept no hit back
+   * @param joinsHits whether the hub knows that a joined reply has kept no hit back, and that its
+   *     counts may be inexact
    */
   private static List<QueryReply> merge(List<QueryReply> replies, int depth, boolean joinsHits) {
     BestHits best = new BestHits(replies, depth);
     List<QueryReply> merged = new ArrayList<>();
     QueryReply.Builder rest = QueryReply.newBuilder();
+    List<QueryReply> counted = new ArrayList<>();
     for (QueryReply whole : replies) {
       QueryReply reply = best.keptOf(whole);
       boolean hasHits = reply.getHitsCount() + reply.getNeighboursCount() > 0;
-      if ((hasHits && !joinsHits)
+      if (((hasHits || reply.getFacetsCount() > 0) && !joinsHits)
           || best.mayBeKeptBackBy(whole)
-          || reply.getFacetsCount() > 0
           || reply.getRefusal() != QueryReply.Refusal.NONE) {
         merged.add(reply);
       } else {
@@ -143,10 +147,16 @@ final class QueryRelay {
         int waited = Math.max(rest.getWaitedMicros(), reply.getWaitedMicros());
         long worked = rest.getWorkedMicros() + reply.getWorkedMicros();
         rest.mergeFrom(reply).setTotal(total).setWaitedMicros(waited).setWorkedMicros(worked);
+        counted.add(reply);
       }
     }
     if (rest.getShardsCount() > 0) {
-      merged.add(rest.clearLeastCosine().setIsExhausted(true).build());
+      List<TallyBucket> tallies = Tallies.joined(rest.build().getTalliesList());
+      rest.clearTallies()
+          .addAllTallies(tallies)
+          .clearFacets()
+          .addAllFacets(FacetMerger.sum(counted));
+      merged.add(rest.clearLeastCosine().clearLoad().setIsExhausted(true).build());
     }
     return merged;
   }

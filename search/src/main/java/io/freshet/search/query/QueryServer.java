@@ -37,6 +37,7 @@ public final class QueryServer {
   private final Views replicas;
   private final HeldViews views;
   private final Lateness lateness;
+  private final RankingLoad load;
   private final ServedCall.Workshop workshop;
   private final AtomicInteger open = new AtomicInteger();
   private final RecentWaits waits = new RecentWaits();
@@ -61,9 +62,14 @@ public final class QueryServer {
             "freshet.query.threads.per.core",
             environment.workers().diskWaits(),
             DiskWaits::queriesACore);
+    this.load = new RankingLoad(clock);
+    environment.meters().gauge("freshet.query.ranking.rate", load, of -> of.report().getRate());
+    environment
+        .meters()
+        .gauge("freshet.query.ranking.capacity", load, of -> of.report().getCapacity());
     this.workshop =
         new ServedCall.Workshop(
-            clock, queue, ranker, waits, new LargeReads(environment.heapBytes()));
+            clock, queue, ranker, waits, load, new LargeReads(environment.heapBytes()));
     this.refused = environment.meters().counter("freshet.query.refused");
     environment.meters().gauge("freshet.query.open.calls", open);
     environment
@@ -102,9 +108,11 @@ public final class QueryServer {
     }
     QueryReply.Builder reply =
         QueryReply.newBuilder()
-            .setLatenessMicros(request.getAsksLateness() ? lateness.micros() : 0)
             .setIndexIsReplaced(
                 replicas.isReplaced(request.getIndex(), request.getConfiguration()));
+    if (request.getAsksLateness()) {
+      reply.setLatenessMicros(lateness.micros()).setLoad(load.report());
+    }
     SortedMap<Integer, IndexView> held = new TreeMap<>();
     boolean closed =
         replicas.isClosedUnknownTo(request.getConfiguration())
@@ -123,8 +131,15 @@ public final class QueryServer {
     }
     int questions = ServedCall.questionsOf(request);
     open.addAndGet(questions);
+    boolean ranks = !ServedCall.readsById(request);
+    if (ranks) {
+      load.callBegan();
+    }
     Runnable whenEnded =
         () -> {
+          if (ranks) {
+            load.callEnded();
+          }
           held.values().forEach(IndexView::release);
           open.addAndGet(-questions);
         };

@@ -12,6 +12,7 @@ import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.route.Timetable;
 import io.freshet.search.query.wire.FetchBatch;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
@@ -47,6 +48,7 @@ final class SearchBatches {
   private final ReplicaChooser replicas;
   private final ViewLeases leases;
   private final SharedReads reads;
+  private final Timetable timetable;
 
   /** A batch is answered whole, so a flood's searches must not share one with others. */
   private final Map<Standing.Line, IdentityHashMap<Cut, Batch>> rankings =
@@ -68,7 +70,9 @@ final class SearchBatches {
       int mergedDepth,
       CompletableFuture<Gathered> answer) {}
 
-  SearchBatches(ReplicaChooser replicas, ViewLeases leases, SharedReads reads) {
+  SearchBatches(
+      ReplicaChooser replicas, ViewLeases leases, SharedReads reads, Timetable timetable) {
+    this.timetable = timetable;
     this.reads = reads;
     this.replicas = replicas;
     this.leases = leases;
@@ -134,7 +138,8 @@ final class SearchBatches {
   }
 
   private Scatter alone(Member member) {
-    return new Scatter(replicas, member.attempt(), member.alone());
+    Scatter scatter = new Scatter(replicas, member.attempt(), member.alone());
+    return member.search() == null ? scatter : scatter.sharedBy(SearchRun.lot(member.attempt()));
   }
 
   private final class Batch {
@@ -220,10 +225,11 @@ final class SearchBatches {
           QueryRequest.newBuilder()
               .setRankBatch(RankBatch.newBuilder().addAllSearches(searches))
               .setMergedDepth(members.stream().mapToInt(Member::mergedDepth).max().orElseThrow())
-              .setLot(SearchRun.lot(attempt))
+              .setLot(timetable.hasSeat() ? timetable.lotOfTurn() : SearchRun.lot(attempt))
               .build();
       return new Scatter(
-          replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()));
+              replicas, attempt, _ -> call.toBuilder().setHoldMillis(lease.millisForCall()))
+          .sharedBy(call.getLot());
     }
 
     /** Each member waits only for the nodes that have its own hits. */

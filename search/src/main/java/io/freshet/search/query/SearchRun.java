@@ -14,6 +14,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.memory.MemoryBudget.Reservation;
 import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.aggregate.SecondRound;
+import io.freshet.search.query.aggregate.Tallies;
 import io.freshet.search.query.request.Cursors;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.request.Suggestions;
@@ -22,6 +23,7 @@ import io.freshet.search.query.route.Gathered;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.route.ShardsUnansweredException;
+import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Page;
@@ -185,8 +187,23 @@ final class SearchRun {
     return answers.replies().stream().flatMap(reply -> reply.getTalliesList().stream()).toList();
   }
 
+  /** A hub sends their sum, unless its gateway may be of a release that would call that exact. */
+  private void addFacets(List<QueryReply> replies) {
+    if (replies.size() > 1 && attempt.map().isSince07()) {
+      QueryReply.Builder counts = page.addCountsBuilder();
+      for (FacetCounts sum : FacetMerger.sum(replies)) {
+        int depth = request.search().getFacets(counts.getFacetsCount()).getDepth();
+        counts.addFacets(FacetMerger.trim(sum, depth));
+      }
+    } else {
+      replies.forEach(reply -> page.addCountsBuilder().addAllFacets(reply.getFacetsList()));
+    }
+  }
+
   private Scatter scatter(Search search) {
-    return new Scatter(replicas, attempt, some -> callFor(search, some)).showing(this::reserve);
+    return new Scatter(replicas, attempt, some -> callFor(search, some))
+        .sharedBy(lot(attempt))
+        .showing(this::reserve);
   }
 
   /** A large ranking is counted as it arrives, since it may wait long for the other nodes. */
@@ -274,17 +291,15 @@ final class SearchRun {
         .setProvisionalScores(isProvisional(ranked));
     ranked.missing().stream().forEach(page::addMissingShards);
     if (page.getTalliesCount() == 0 && request.search().getAggregationsCount() > 0) {
-      page.addAllTallies(talliesOf(ranked));
+      page.addAllTallies(Tallies.joined(talliesOf(ranked)));
     }
     for (QueryReply reply : ranked.replies()) {
       page.setTotal(page.getTotal() + reply.getTotal())
           .addAllProfiles(reply.getProfilesList())
           .setWorkedMicros(page.getWorkedMicros() + reply.getWorkedMicros())
           .setWaitedMicros(Math.max(page.getWaitedMicros(), reply.getWaitedMicros()));
-      if (reply.getFacetsCount() > 0) {
-        page.addCountsBuilder().addAllFacets(reply.getFacetsList());
-      }
     }
+    addFacets(ranked.replies().stream().filter(reply -> reply.getFacetsCount() > 0).toList());
     for (RankedItem hit : hits) {
       FetchedItem record =
           request.fetch() == null

@@ -41,7 +41,12 @@ final class ServedCall {
 
   /** What a node's calls share. */
   record Workshop(
-      LongSupplier clock, CallQueue queue, Ranker ranker, RecentWaits waits, LargeReads reads) {}
+      LongSupplier clock,
+      CallQueue queue,
+      Ranker ranker,
+      RecentWaits waits,
+      RankingLoad load,
+      LargeReads reads) {}
 
   private interface Work {
     void answer(QueryReply.Builder reply) throws IOException;
@@ -241,6 +246,9 @@ final class ServedCall {
 
   private void rank(Search search, Deadline deadline, QueryReply.Builder reply) throws IOException {
     node.ranker().rank(search, request.getShardsList(), views, deadline, reply);
+    if (!readsById(request)) {
+      node.load().rankedOne();
+    }
   }
 
   private static List<ShardItem> hits(RankQuestion question, QueryReply.Builder reply) {

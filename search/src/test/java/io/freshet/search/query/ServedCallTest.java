@@ -68,7 +68,12 @@ class ServedCallTest {
     CallQueue queue = new CallQueue(clock::get, threads::add, 1);
     return new ServedCall(
             new ServedCall.Workshop(
-                clock::get, queue, ranker, new RecentWaits(), new LargeReads(1 << 30)),
+                clock::get,
+                queue,
+                ranker,
+                new RecentWaits(),
+                new RankingLoad(clock::get),
+                new LargeReads(1 << 30)),
             request.build(),
             new TreeMap<>(),
             QueryReply.newBuilder(),

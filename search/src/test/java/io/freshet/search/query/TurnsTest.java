@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Sixty gateways whose ten hubs take turns, in a period of 40 ms. Times here are simulated. */
+/** Sixty gateways whose twenty hubs take turns, in a period of 80 ms. Times here are simulated. */
 class TurnsTest {
   private static final int NODES = 60;
   private static final int SHARDS = 6;
@@ -74,7 +74,7 @@ class TurnsTest {
     settle();
 
     assertThat(meanWaitMillis()).isLessThan(4);
-    assertThat(handed.entrySet()).hasSize(10).allMatch(hub -> hub.getCount() < RATE / 5);
+    assertThat(handed.entrySet()).hasSize(20).allMatch(hub -> hub.getCount() < RATE / 10);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.freshet.testbed.simulate;
 
+import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Times a fleet's searches at their full rate, on {@link Hosts} like those of a real fleet. */
@@ -20,6 +22,12 @@ final class BusyHostsScript {
   private static final Duration SETTLING_A_NODE = Duration.ofMillis(60);
   private static final Duration WARM_UP = Duration.ofSeconds(2);
   private static final int SECONDS = 3;
+
+  /** A real fleet needed so many times its usual cores in its first 20 s. */
+  private static final double REHEARSED = 1.5;
+
+  private static final double LEAST_COLD = 3;
+  private static final double MOST_COLD = 10;
 
   private final Simulation simulation;
   private final World world;
@@ -52,6 +60,33 @@ final class BusyHostsScript {
     int failed = timeAt(SEARCHES).failed();
     simulation.referee.require(failed == 0, Check.SEARCHES_GO_ON, "%d searches failed", failed);
     timeAt(2 * SEARCHES);
+    end();
+  }
+
+  /** The full rate meets a fleet that has just started. */
+  void playCold() {
+    for (SearchFigures.Period period : timeColdStart()) {
+      simulation.referee.require(
+          period.failed() == 0, Check.SEARCHES_GO_ON, "%d searches failed", period.failed());
+    }
+    end();
+  }
+
+  /** Every machine is slower than it will be, and a third of them by far. */
+  List<SearchFigures.Period> timeColdStart() {
+    for (SimulatedNode machine : cluster.machines()) {
+      hosts.cool(
+          machine,
+          cluster.zone(0).contains(machine)
+              ? world.random().nextDouble(LEAST_COLD, MOST_COLD)
+              : REHEARSED);
+    }
+    simulation.referee.tell("%.0f searches a second meet cold machines".formatted(SEARCHES));
+    simulation.viewers.searchAt(SEARCHES);
+    return List.of(figures.watchFor(SECONDS), figures.watchFor(SECONDS));
+  }
+
+  private void end() {
     hosts.endStalls();
     sources.stop();
     simulation.viewers.searchAt(Simulation.USUAL_SEARCHES);

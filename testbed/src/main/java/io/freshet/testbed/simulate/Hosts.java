@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Costs;
 import io.freshet.simulation.SimulatedNode;
@@ -29,11 +31,15 @@ final class Hosts {
   /** The fastest machine works so many times as fast as the slowest, while both run. */
   private static final double SPREAD_OF_SPEEDS = 1.6;
 
+  /** The work that warms a machine: about 20 s of a fleet's traffic. */
+  private static final Duration WARMING = Duration.ofSeconds(20);
+
   private static final Conditions LINKS =
       Conditions.HEALTHY.withDelay(Duration.ofNanos(900_000), Duration.ofNanos(600_000));
 
   private final World world;
   private final Map<SimulatedNode, Double> shares = new LinkedHashMap<>();
+  private final Map<SimulatedNode, Costs> costs = new LinkedHashMap<>();
   private boolean stalling = true;
 
   Hosts(World world, List<SimulatedNode> machines) {
@@ -45,10 +51,16 @@ final class Hosts {
       double luck = StrictMath.exp(SPREAD_OF_SHARES * world.random().nextGaussian());
       double slowness = StrictMath.pow(SPREAD_OF_SPEEDS, world.random().nextDouble() - 0.5);
       double share = Math.min(MOST_TAKEN, median * luck);
+      costs.put(machine, Costs.FLEET.slowedBy(slowness));
       machine.setCosts(Costs.FLEET.slowedBy(slowness));
       machine.setShareTakenByItsHost(share);
       shares.put(machine, share);
     }
+  }
+
+  /** Makes a machine so many times as slow, as one whose code is not yet compiled. */
+  void cool(SimulatedNode machine, double times) {
+    machine.setCosts(requireNonNull(costs.get(machine)).cooled(times, WARMING));
   }
 
   void beginStalls() {

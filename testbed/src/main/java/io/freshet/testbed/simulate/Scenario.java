@@ -47,6 +47,8 @@ public enum Scenario {
 
   /** A fleet's searches are timed, on hosts that take time from its machines as real ones did. */
   BUSY_HOSTS(12),
+  /** The same fleet gets its full rate of searches at once, while its code is not yet compiled. */
+  COLD_HOSTS(12),
 
   /** The same for its changes and bulk rows. */
   BUSY_SOURCES(15),
@@ -86,7 +88,7 @@ public enum Scenario {
           Shape.draw(nodes, random);
       case OLD_DISK, SNAPSHOT -> Shape.plain(nodes, 1, Shape.TINY_HEAP);
       case ONE_DOWN, POWER_CUT -> Shape.plain(nodes, nodes, Shape.AMPLE_HEAP);
-      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS, BUSY_SOURCES ->
+      case SEARCHES, OVERLOAD, UNEVEN, BUSY_HOSTS, COLD_HOSTS, BUSY_SOURCES ->
           Shape.plain(nodes, nodes / 3, Shape.AMPLE_HEAP);
       case ONE_PART ->
           Shape.withRoles(
@@ -122,6 +124,7 @@ public enum Scenario {
       case UNEVEN -> new UnevenScript(simulation).play();
       case BUSY_HOSTS -> new BusyHostsScript(simulation).play();
       case BUSY_SOURCES -> new BusySourcesScript(simulation).play();
+      case COLD_HOSTS -> new BusyHostsScript(simulation).playCold();
       case RECOVERY -> new RecoveryScript(simulation).play();
       case FLEET -> new FleetScript(simulation).play();
     }

@@ -49,7 +49,7 @@ public final class SimulateCommand implements Subcommand {
       names = "--scenario",
       paramLabel = "NAME",
       description =
-          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, uneven, busy-hosts, fleet, rebuild, quiet-switch, removal, chains, split, grow, regroup or recovery.")
+          "random (default), old-disk, snapshot, one-down, power-cut, flood, overload, uneven, busy-hosts, cold-hosts, fleet, rebuild, quiet-switch, removal, chains, split, grow, regroup or recovery.")
   private String scenario = "random";
 
   @Option(

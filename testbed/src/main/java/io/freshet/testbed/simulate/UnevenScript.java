@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.TreeMultiset;
-import com.google.common.math.Quantiles;
 import io.freshet.control.ClusterMap;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.rpc.Header;
@@ -16,7 +15,6 @@ import io.freshet.simulation.Network;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.simulation.World;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,7 +47,6 @@ final class UnevenScript {
   private static final Duration BETWEEN_STALLS = Duration.ofSeconds(1);
 
   private static final Duration WARM_UP = Duration.ofSeconds(3);
-  private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration WITHOUT_A_MACHINE = Duration.ofMillis(500);
   private static final Duration WITHOUT_A_ZONE = Duration.ofMillis(1500);
 
@@ -57,13 +54,11 @@ final class UnevenScript {
   private final World world;
   private final Cluster cluster;
   private final Referee referee;
-  private final List<Long> millis = new ArrayList<>();
+  private final SearchFigures figures;
   private final Map<String, Multiset<NodeId>> callsTo = new HashMap<>();
   private final Map<SimulatedNode, Double> slowness = new LinkedHashMap<>();
   private Set<SimulatedNode> struck = Set.of();
   private boolean stalling = true;
-  private int failed;
-  private int messages;
   private @Nullable ClusterMap map;
 
   UnevenScript(Simulation simulation) {
@@ -71,7 +66,7 @@ final class UnevenScript {
     this.world = simulation.world;
     this.cluster = simulation.cluster;
     this.referee = simulation.referee;
-    simulation.viewers.listen(this::searchEnded);
+    this.figures = new SearchFigures(simulation);
     world.network().observe(this::count);
     cluster.watchMaps((_, m) -> map = m);
   }
@@ -90,7 +85,6 @@ final class UnevenScript {
     sources.sendAt(CHANGES_A_NODE * cluster.machines().size());
     simulation.viewers.searchAt(SEARCHES);
     world.runFor(WARM_UP);
-    failed = 0;
     referee.tell("the searches are steady");
     watch(3, WITHOUT_A_MACHINE);
 
@@ -155,29 +149,15 @@ final class UnevenScript {
         (long) (world.random().nextExponential() * factor * (double) mean.toNanos()));
   }
 
-  private void watch(int periods, Duration limit) {
-    millis.clear();
-    messages = 0;
+  private void watch(int seconds, Duration limit) {
     callsTo.clear();
-    world.runFor(PERIOD.multipliedBy(periods));
-    referee.require(!millis.isEmpty(), Check.SEARCHES_GO_ON, "no search was answered");
-    referee.throwIfViolated();
-    Map<Integer, Double> times = Quantiles.percentiles().indexes(50, 99, 100).compute(millis);
-    String seen =
-        "  %d searches a second, and %d failed; median %.0f ms, p99 %.0f, slowest %.0f; %.1f messages each"
-            .formatted(
-                millis.size() / periods,
-                failed,
-                times.get(50),
-                times.get(99),
-                times.get(100),
-                messages / (double) millis.size());
-    referee.tell(seen);
+    SearchFigures.Period period = figures.watchFor(seconds);
     referee.require(
-        failed == 0 && requireNonNull(times.get(100)) <= limit.toMillis(),
+        period.failed() == 0 && period.slowest() <= limit.toMillis(),
         Check.SEARCHES_GO_ON,
-        "%s",
-        seen);
+        "%d searches failed, and the slowest took %.0f ms",
+        period.failed(),
+        period.slowest());
     referee.throwIfViolated();
   }
 
@@ -201,19 +181,8 @@ final class UnevenScript {
 
   private void count(Network.Message message) {
     String method = message.header().name();
-    if (method.startsWith("query.")) {
-      messages++;
-      if (message.header().kind() == Header.Kind.REQUEST) {
-        callsOf(method).add(message.to());
-      }
-    }
-  }
-
-  private void searchEnded(boolean answered, Duration took) {
-    if (answered) {
-      millis.add(took.toMillis());
-    } else {
-      failed++;
+    if (method.startsWith("query.") && message.header().kind() == Header.Kind.REQUEST) {
+      callsOf(method).add(message.to());
     }
   }
 }

@@ -16,15 +16,11 @@ public final class SecondRound {
   /** So many buckets of one aggregation may come from all nodes together. */
   private static final int BUCKETS_OF_ALL_NODES = 100_000;
 
-  /** The first round is judged on the node's loop, which larger tallies would hold up. */
-  private static final int MOST_BYTES_JUDGED = 256 << 10;
-
   private SecondRound() {}
 
   /** The search for just the aggregations, or nothing if another round would not help. */
   public static Optional<Search> after(Search first, List<TallyBucket> parts) {
-    if (parts.isEmpty()
-        || parts.stream().mapToLong(TallyBucket::getSerializedSize).sum() > MOST_BYTES_JUDGED) {
+    if (parts.isEmpty() || !Tallies.areSmall(parts)) {
       return Optional.empty();
     }
     if (parts.stream().noneMatch(SecondRound::leavesOut)

@@ -15,7 +15,20 @@ import java.util.TreeMap;
 public final class Tallies {
   private record Key(long number, String keyword) {}
 
+  /** Larger tallies would hold up a node's loop. */
+  private static final int MOST_BYTES_ON_THE_LOOP = 256 << 10;
+
   private Tallies() {}
+
+  /** Whether a node's loop may merge them. */
+  public static boolean areSmall(List<TallyBucket> parts) {
+    return parts.stream().mapToLong(TallyBucket::getSerializedSize).sum() <= MOST_BYTES_ON_THE_LOOP;
+  }
+
+  /** As one, if they are small. */
+  public static List<TallyBucket> joined(List<TallyBucket> parts) {
+    return parts.size() > 1 && areSmall(parts) ? List.of(merge(parts)) : parts;
+  }
 
   /**
    * @param parts of one bucket, or of whole searches

@@ -159,9 +159,14 @@ public final class Hub {
       }
     }
 
-    /** Asks a second hub beside a silent one. */
+    /** Asks a further hub, if those that it has asked are silent. */
     private void hedge() {
-      NodeId other = tried.size() == 1 && !page.isDone() && millisLeft() > 0 ? next() : null;
+      boolean isWaiting =
+          tried.stream().allMatch(hub -> !link(hub).isUp() || link(hub).isAvoided());
+      NodeId other =
+          isWaiting && tried.size() < MOST_HUBS_TRIED && !page.isDone() && millisLeft() > 0
+              ? next()
+              : null;
       if (other != null && !link(other).isAvoided() && spares().pay(Use.HEDGE, CALLS_OF_A_HEDGE)) {
         hedges.increment();
         sendTo(other);
@@ -203,7 +208,16 @@ public final class Hub {
         return;
       }
       switch (answer == null ? Page.Declined.STUCK : answer.getDeclined()) {
-        case NO, BUSY -> page.complete(Optional.ofNullable(answer));
+        case NO -> page.complete(Optional.ofNullable(answer));
+        case BUSY -> {
+          // One hub may be slow or cold. If all are busy, the budget soon ends these tries.
+          NodeId other = tried.size() < MOST_HUBS_TRIED && millisLeft() > 0 ? next() : null;
+          if (other != null && !link(other).isAvoided() && spares().pay(Use.RETRY, 1)) {
+            sendTo(other);
+          } else {
+            page.complete(Optional.ofNullable(answer));
+          }
+        }
         case MISSED -> {
           misses.increment();
           missed.add(hub);
@@ -268,9 +282,16 @@ public final class Hub {
   public void follow(ClusterMap map) {
     if (order.follow(map)) {
       takeTurns = map.isSince07();
+      List<HubLink> dead =
+          links.keySet().stream()
+              .filter(hub -> !map.isAlive(hub))
+              .sorted()
+              .map(links::get)
+              .toList();
       links.keySet().retainAll(order.hubs());
       zones.clear();
       order.hubs().forEach(hub -> zones.put(hub, requireNonNull(map.nodes().get(hub)).zone()));
+      dead.forEach(link -> loop.execute(link::giveUpIfSilent));
     }
   }
 }

@@ -119,11 +119,19 @@ final class HubLink {
           if (page != null) {
             heard();
             departures.learn(page.getHubTimes(), sent);
-            if (page.getDeclined() == Page.Declined.STUCK) {
+            if (page.getDeclined() == Page.Declined.STUCK
+                || page.getDeclined() == Page.Declined.BUSY) {
               avoid();
             }
           }
         }));
+  }
+
+  /** The control group has found the hub dead, so no probe need run out. */
+  void giveUpIfSilent() {
+    if (silent || !everHeard) {
+      lost();
+    }
   }
 
   private void check() {

@@ -39,6 +39,9 @@ public final class Hubs {
 
   private static final int LEAST_GATEWAYS_A_HUB = 6;
 
+  /** Where they take turns. Half as many were the limit of a fleet that was busy or cold. */
+  private static final int LEAST_GATEWAYS_A_TURN = 3;
+
   private Hubs() {}
 
   /** The fittest first. Those that are warming serve only while none is ready. */
@@ -77,8 +80,11 @@ public final class Hubs {
     List<NodeId> hubs = new ArrayList<>();
     int copies = map.shards().stream().mapToInt(at -> at.search().size()).sum();
     long needed = HUBS_A_COPY * Math.round((double) copies / map.shards().size());
-    long most = map.isSince07() ? Math.max(needed, MOST_TAKING_TURNS) : needed;
-    long wanted = Math.max(FEWEST, Math.min(most, gateways.size() / LEAST_GATEWAYS_A_HUB));
+    long wanted = Math.max(FEWEST, Math.min(needed, gateways.size() / LEAST_GATEWAYS_A_HUB));
+    if (areMany(map)) {
+      wanted =
+          Math.max(wanted, Math.min(MOST_TAKING_TURNS, gateways.size() / LEAST_GATEWAYS_A_TURN));
+    }
     while (!fit.isEmpty() && hubs.size() < wanted) {
       NodeInfo hub = fit.stream().min(bestFirst).orElseThrow();
       fit.remove(hub);

@@ -1,5 +1,6 @@
 package io.freshet.search.query.route;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.NodeInfo;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,8 @@ public final class ReplicaChooser {
   private static final double MOST_HUB_BURDEN_NANOS = 15e6;
 
   private static final int KEPT_PLANS = 16;
+
+  private static final Comparator<Offer> CHEAPEST_FIRST = Comparator.comparingDouble(Offer::price);
 
   private final Environment environment;
   private final Deque<Plan> plans = new ArrayDeque<>();
@@ -137,18 +141,22 @@ public final class ReplicaChooser {
   /**
    * Which node to ask for which shards. The wide searches of one read of the cut all ask the same
    * nodes, for their hits too, so that their calls share packets.
+   *
+   * @param lot of a ranking, which is drawn by {@link ReplicaShares}; otherwise the quickest is
+   *     asked
    */
-  Map<SearchNode, BitSet> choose(Attempt attempt, BitSet shards, List<NodeId> tried) {
+  Map<SearchNode, BitSet> choose(
+      Attempt attempt, BitSet shards, List<NodeId> tried, OptionalInt lot) {
     Plan plan = tried.isEmpty() ? planOf(attempt) : null;
     if (plan != null) {
       Map<SearchNode, BitSet> chosen = plan.within(shards, loop().nanoTime());
       BitSet left = (BitSet) shards.clone();
       chosen.values().forEach(left::andNot);
-      cover(attempt, left, tried)
+      cover(attempt, left, tried, lot)
           .forEach((node, some) -> chosen.computeIfAbsent(node, _ -> new BitSet()).or(some));
       return chosen;
     }
-    Map<SearchNode, BitSet> chosen = cover(attempt, shards, tried);
+    Map<SearchNode, BitSet> chosen = cover(attempt, shards, tried, lot);
     if (tried.isEmpty()
         && shards.cardinality() == attempt.map().shards().size()
         && isWide(attempt.map())) {
@@ -174,7 +182,8 @@ public final class ReplicaChooser {
    * Covers the shards greedily, the local ones first, each time with the node whose expected time
    * is lowest for each shard that it covers. A shard whose replicas were all tried is left out.
    */
-  private Map<SearchNode, BitSet> cover(Attempt attempt, BitSet shards, List<NodeId> tried) {
+  private Map<SearchNode, BitSet> cover(
+      Attempt attempt, BitSet shards, List<NodeId> tried, OptionalInt lot) {
     ClusterMap map = attempt.map();
     follow(map);
     Map<SearchNode, BitSet> chosen = new LinkedHashMap<>();
@@ -183,15 +192,19 @@ public final class ReplicaChooser {
     while (!left.isEmpty()) {
       local.and(left);
       int shard = (local.isEmpty() ? left : local).nextSetBit(0);
-      Offer best = null;
+      List<Offer> offers = new ArrayList<>();
       for (NodeId id : map.placement(shard).search()) {
-        Offer offer = tried.contains(id) ? null : offer(attempt, id, shard, left, tried.isEmpty());
-        if (offer != null && (best == null || offer.price() < best.price())) {
-          best = offer;
+        if (!tried.contains(id)) {
+          offers.add(offer(attempt, id, shard, left, tried.isEmpty()));
         }
       }
+      offers.sort(CHEAPEST_FIRST);
       left.clear(shard);
-      if (best != null) {
+      if (!offers.isEmpty()) {
+        Offer best =
+            lot.isPresent() && tried.isEmpty() && isWide(map)
+                ? draw(offers, lot.getAsInt())
+                : offers.getFirst();
         left.andNot(best.shards());
         chosen.computeIfAbsent(best.node(), _ -> new BitSet()).or(best.shards());
       }
@@ -199,20 +212,28 @@ public final class ReplicaChooser {
     return chosen;
   }
 
+  private static Offer draw(List<Offer> cheapestFirst, int lot) {
+    List<Offer> sound = cheapestFirst.stream().filter(Offer::isSound).toList();
+    if (sound.size() < 2 || !cheapestFirst.getFirst().isSound()) {
+      return cheapestFirst.getFirst();
+    }
+    double[] shares = ReplicaShares.of(Lists.transform(sound, offer -> offer.node().load()));
+    return sound.get(ReplicaShares.draw(shares, lot));
+  }
+
   /**
    * The relay for a range of shards: of a few nodes, the one that has lately been quickest at it.
    */
-  Optional<SearchNode> relayFor(ClusterMap map, int firstShard, int shards) {
+  Optional<SearchNode> relayFor(ClusterMap map, Scatter.Range range, List<NodeId> tried) {
     follow(map);
     long now = loop().nanoTime();
     List<SearchNode> fit = new ArrayList<>();
-    for (NodeId id :
-        relays.computeIfAbsent(firstShard, _ -> possibleRelays(map, firstShard, shards))) {
+    for (NodeId id : relays.computeIfAbsent(range.first(), _ -> possibleRelays(map, range))) {
       SearchNode node = node(id);
       node.survey(now);
       if (node.isDown() || node.isLate()) {
         node.probeIfQuietFor(REVIVAL_PERIOD);
-      } else if (!node.isDetoured()) {
+      } else if (!node.isDetoured() && !tried.contains(id)) {
         fit.add(node);
       }
       if (fit.size() == RELAYS_TO_CHOOSE_FROM) {
@@ -226,10 +247,10 @@ public final class ReplicaChooser {
    * The fittest first: those that have run longest, of the shards that can best spare their cores.
    * Each hub has an order of its own, which spreads the relays' work.
    */
-  private List<NodeId> possibleRelays(ClusterMap map, int firstShard, int shards) {
+  private List<NodeId> possibleRelays(ClusterMap map, Scatter.Range range) {
     long now = loop().nanoTime();
     Map<NodeId, Long> weakBeside = new LinkedHashMap<>();
-    for (Placement at : map.shards().subList(firstShard, firstShard + shards)) {
+    for (Placement at : map.shards().subList(range.first(), range.end())) {
       List<NodeInfo> copies =
           at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList();
       long weak = copies.stream().filter(this::isWeak).count();
@@ -312,7 +333,10 @@ public final class ReplicaChooser {
     return should;
   }
 
-  private record Offer(SearchNode node, BitSet shards, double price) {}
+  /**
+   * @param isSound whether nothing is known against the node but its times
+   */
+  private record Offer(SearchNode node, BitSet shards, double price, boolean isSound) {}
 
   private Offer offer(Attempt attempt, NodeId id, int shard, BitSet left, boolean isFirstTry) {
     long now = loop().nanoTime();
@@ -333,6 +357,7 @@ public final class ReplicaChooser {
     if (hubs.contains(id) && isWide(map)) {
       price = Math.min(price * HUB_BURDEN, price + MOST_HUB_BURDEN_NANOS);
     }
+    double soundPrice = price;
     if (!map.isReady(id)) {
       price *= node.isLocal() ? 1 / NOT_READY : NOT_READY;
     }
@@ -348,7 +373,7 @@ public final class ReplicaChooser {
       shards.clear();
       shards.set(shard);
     }
-    return new Offer(node, shards, price / shards.cardinality());
+    return new Offer(node, shards, price / shards.cardinality(), price == soundPrice);
   }
 
   private SearchNode node(NodeId id) {

@@ -5,6 +5,7 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
+import io.freshet.search.query.wire.Load;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
@@ -53,6 +54,7 @@ final class SearchNode {
   private static final Duration COLD_FOR = Duration.ofMinutes(1);
 
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(80);
+  private static final double ROUND_TRIPS_OF_SILENCE = 2;
   private static final Duration REVIVAL_TIMEOUT = Duration.ofSeconds(1);
   private static final long FIRST_SHUN_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MOST_SHUN_DOUBLINGS = 7;
@@ -79,6 +81,7 @@ final class SearchNode {
   private long heardNanos;
   private long timedNanos;
   private double latenessNanos;
+  private Load load = Load.getDefaultInstance();
   private long latenessEndsNanos;
   private long askAgainNanos;
   private double relayNanos;
@@ -87,6 +90,7 @@ final class SearchNode {
   private boolean late;
   private boolean probing;
   private long probedNanos;
+  private long probeSentNanos;
   private long coldUntilNanos;
 
   SearchNode(NodeId id, Environment environment, BooleanSupplier isOneOfMany) {
@@ -256,9 +260,21 @@ final class SearchNode {
     }
   }
 
+  /** Whether its loop has failed to answer a probe at once. If it has had none, it is sent one. */
+  boolean isSilent() {
+    long patience = (long) (ROUND_TRIPS_OF_SILENCE * roundTripNanos);
+    probeIfQuietFor(Duration.ofNanos(patience));
+    return probing && loop.nanoTime() - Math.max(heardNanos, probeSentNanos) >= patience;
+  }
+
   /** What the node's stalls add to a call, for a search that waits for the slowest of many. */
   double stallNanos(long now) {
     return WEIGHT_OF_LATENESS * (hasToldLateness(now) ? latenessNanos : UNTOLD_LATENESS_NANOS);
+  }
+
+  /** As it last told. */
+  Load load() {
+    return load;
   }
 
   boolean hasToldLateness(long now) {
@@ -287,6 +303,7 @@ final class SearchNode {
 
   private void toldLateness(QueryReply reply) {
     latenessNanos = 1e3 * reply.getLatenessMicros();
+    load = reply.getLoad();
     latenessEndsNanos = heardNanos + LATENESS_LASTS_NANOS;
     // The callers of a cluster that has just started should not all ask again at once.
     askAgainNanos =
@@ -299,6 +316,7 @@ final class SearchNode {
     }
     long now = loop.nanoTime();
     probing = true;
+    probeSentNanos = now;
     if (down) {
       rpc.suspect(id);
     }
@@ -312,6 +330,7 @@ final class SearchNode {
           probedNanos = loop.nanoTime();
           if (reply != null) {
             heard();
+            timedRoundTrip(heardNanos - now);
             toldLateness(reply);
           } else if (heardNanos - now <= 0 && !down) {
             down = true;
@@ -349,12 +368,16 @@ final class SearchNode {
       if (!request.hasFetchBatch() || tookNanos > callNanos) {
         timed(tookNanos, ahead);
       }
-      roundTripNanos =
-          Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
+      timedRoundTrip(tookNanos);
     } else if (worked) {
       // A miss costs its own time and then another call, so it must not make a node look quick.
       timed(tookNanos + (long) recentCallNanos(heardNanos), ahead);
     }
+  }
+
+  private void timedRoundTrip(long tookNanos) {
+    roundTripNanos =
+        Math.clamp((double) tookNanos, LEAST_CALL_NANOS, roundTripNanos * (1 + RECENCY));
   }
 
   private void timed(long tookNanos, int ahead) {

@@ -24,6 +24,9 @@ public final class Timetable {
   /** The time of day is read in milliseconds, so a smaller difference is no change of it. */
   private static final long CLOCK_NOISE_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** Of all 32-bit numbers. Its multiples spread over them most evenly. */
+  private static final int GOLDEN_SECTION = 0x9E3779B9;
+
   private static final Duration MEMORY = Duration.ofSeconds(5);
 
   /** One costly search says nothing of the hub. */
@@ -39,6 +42,7 @@ public final class Timetable {
   private int seat = -1;
   private int hubs;
   private long dayAheadNanos;
+  private long lastPeriodNanos = SLOT_NANOS;
 
   Timetable(Loop loop) {
     this.loop = loop;
@@ -64,7 +68,17 @@ public final class Timetable {
    */
   public long nanosUntilTurn(long leastPeriodNanos) {
     long period = periodNanos(leastPeriodNanos);
+    lastPeriodNanos = period;
     return Math.floorMod(seat * period / hubs - timeOfDayNanos(), period);
+  }
+
+  /**
+   * For the batch of this hub's last turn. The lots of turns that follow each other lie far apart,
+   * so those batches go to different replicas, and do not wait for each other.
+   */
+  public int lotOfTurn() {
+    long periods = Math.floorDiv(timeOfDayNanos() - seat * lastPeriodNanos / hubs, lastPeriodNanos);
+    return (int) (periods * hubs + seat) * GOLDEN_SECTION;
   }
 
   /** A search has been answered so long after its batch set off. */

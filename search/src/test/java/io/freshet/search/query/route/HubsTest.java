@@ -26,9 +26,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** 108 nodes. Node n holds a copy of shard n / 3, and the first of each three leads it. */
+/** 180 nodes. Node n holds a copy of shard n / 3, and the first of each three leads it. */
 class HubsTest {
-  private static final int NODES = 108;
+  private static final int NODES = 180;
   private static final int HUBS = NODES / 6;
 
   private final Random random = new Random(1);
@@ -72,7 +72,7 @@ class HubsTest {
             hubs(_ -> false, _ -> false).stream()
                 .collect(groupingBy(HubsTest::zone, counting()))
                 .values())
-        .containsExactly(6L, 6L, 6L);
+        .containsExactly(10L, 10L, 10L);
   }
 
   @Test
