@@ -2,21 +2,29 @@ package io.freshet.search.index.docs;
 
 import com.google.common.collect.Lists;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 
 /** An intersection. Its smallest part comes first, and those that are not listed last. */
 final class AllOf extends DocSet {
-  private static final Comparator<DocSet> ORDER =
-      Comparator.comparingLong(set -> set.isListed() ? set.size() : Long.MAX_VALUE);
+  private static final long[] NO_ROOM = {};
 
   private final List<DocSet> sets;
-  private long[] common = {};
-  private long[] scratch = {};
+  private long[] common = NO_ROOM;
+  private long[] scratch = NO_ROOM;
 
   AllOf(List<DocSet> sets) {
     this.sets = sets;
-    sets.sort(ORDER);
+    // They are few, and every search makes several of these for each segment.
+    for (int i = 1; i < sets.size(); i++) {
+      for (int at = i; at > 0 && orderOf(sets.get(at)) < orderOf(sets.get(at - 1)); at--) {
+        Collections.swap(sets, at, at - 1);
+      }
+    }
+  }
+
+  private static long orderOf(DocSet set) {
+    return set instanceof DocBits || set.isListed() ? set.size() : Long.MAX_VALUE;
   }
 
   @Override

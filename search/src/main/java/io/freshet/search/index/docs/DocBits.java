@@ -20,6 +20,9 @@ public final class DocBits extends DocSet {
   private final int[] sizes;
   private final int size;
 
+  /** Threads may race to make it, since its fields are final. */
+  private @Nullable Spread spread;
+
   private DocBits(long[][] pages, int[] sizes, int size) {
     this.sizes = sizes;
     this.pages = pages;
@@ -35,6 +38,15 @@ public final class DocBits extends DocSet {
   @Override
   public int[] sizesByWindow() {
     return sizes;
+  }
+
+  public Spread spread() {
+    Spread known = spread;
+    if (known == null) {
+      known = new Spread(this);
+      spread = known;
+    }
+    return known;
   }
 
   private static long[] page(long[][] pages, int doc) {

@@ -63,7 +63,7 @@ final class BitPostings extends Postings {
     out.writeBytes(codes, count);
   }
 
-  private long word(int doc) {
+  long word(int doc) {
     return file.get(LONG, bits + (long) Long.BYTES * (doc >>> 6));
   }
 
@@ -106,11 +106,10 @@ final class BitPostings extends Postings {
   }
 
   @Override
-  int read(int first, int previousDoc, int[] entries) {
-    int wanted = Math.min(entries.length, count - first);
+  void copy(int first, int end, int previousDoc, int[] entries) {
     int base = (previousDoc + 1) & -Long.SIZE;
     long word = word(base) & (-1L << (previousDoc + 1));
-    for (int i = 0; i < wanted; i++) {
+    for (int i = 0; i < end - first; i++) {
       while (word == 0) {
         base += Long.SIZE;
         word = word(base);
@@ -118,7 +117,6 @@ final class BitPostings extends Postings {
       entries[i] = (base + Long.numberOfTrailingZeros(word)) << CODE_BITS | code(first + i);
       word &= word - 1;
     }
-    return wanted;
   }
 
   private int blocksFrom(int base) {

@@ -46,11 +46,6 @@ final class HeapPostings extends ListPostings {
     return index;
   }
 
-  @Override
-  public int seekOnward(int doc) {
-    return seek(doc);
-  }
-
   /** An index with only lower docs before it, close to the doc's own if docs are spread evenly. */
   private int startFor(int doc) {
     if (count < LEAST_INTERPOLATED) {

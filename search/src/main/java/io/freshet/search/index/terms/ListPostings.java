@@ -14,17 +14,12 @@ public abstract sealed class ListPostings extends Postings permits HeapPostings,
     super(count, ceiling, gaps);
   }
 
-  /** As {@link #seek}, for the end of a stretch, just after a seek to its start. */
-  public abstract int seekOnward(int doc);
-
   /** Copies the entries in [first, end). It is quickest just after a seek to the first. */
   abstract void copy(int first, int end, int[] entries, int at);
 
   @Override
-  final int read(int first, int previousDoc, int[] entries) {
-    int read = Math.min(entries.length, count - first);
-    copy(first, first + read, entries, 0);
-    return read;
+  final void copy(int first, int end, int previousDoc, int[] entries) {
+    copy(first, end, entries, 0);
   }
 
   /**

@@ -49,12 +49,24 @@ public abstract class Postings extends WeightedDocs implements Places {
   /** The index of its first doc that is not below this one, or its size. */
   public abstract int seek(int doc);
 
+  /** As {@link #seek}, for the end of a stretch, just after a seek to its start. */
+  public int seekOnward(int doc) {
+    return seek(doc);
+  }
+
   /**
-   * Reads entries from an index on, and returns how many.
+   * Copies the entries in [first, end).
    *
    * @param previousDoc from that of the entry before, or -1, to just below the first one's
    */
-  abstract int read(int first, int previousDoc, int[] entries);
+  abstract void copy(int first, int end, int previousDoc, int[] entries);
+
+  /** The same for as many as fit, and returns how many. */
+  final int read(int first, int previousDoc, int[] entries) {
+    int read = Math.min(entries.length, count - first);
+    copy(first, first + read, previousDoc, entries);
+    return read;
+  }
 
   @Override
   public boolean contains(int doc) {

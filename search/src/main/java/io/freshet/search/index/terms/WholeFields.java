@@ -43,6 +43,11 @@ public final class WholeFields {
     return fits(held[0]) && marked.contains(doc);
   }
 
+  /** Keeps those of the marker's docs that may have the rest of the print. */
+  public void keepCandidates(PostingBatch marked) {
+    marked.keepEither(code, ANY_PRINT);
+  }
+
   private boolean fits(int held) {
     return held == code || held == ANY_PRINT;
   }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.terms.PostingBatch;
 import io.freshet.search.index.docs.DocSet;
 
 /**
@@ -20,7 +21,14 @@ record Batch(
     long[] window,
     long[] lifted,
     long[] scratch,
-    byte[] gathered) {
+    byte[] gathered,
+    PostingBatch postings,
+    int[] found,
+    int[] foundCodes,
+    int[] otherCodes,
+    float[] foundBounds,
+    int[] candidates,
+    float[] candidateBounds) {
   private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
 
   private Batch() {
@@ -37,7 +45,14 @@ record Batch(
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
-        new byte[WindowKeywords.GATHERED_BYTES]);
+        new byte[WindowKeywords.GATHERED_BYTES],
+        new PostingBatch(),
+        new int[PostingBatch.MOST],
+        new int[PostingBatch.MOST],
+        new int[PostingBatch.MOST],
+        new float[PostingBatch.MOST],
+        new int[Candidates.MOST],
+        new float[Candidates.MOST]);
   }
 
   static Batch ofThisThread() {

@@ -92,6 +92,11 @@ final class Boosts {
     return product;
   }
 
+  /** False if every item's factor is 1. */
+  boolean vary() {
+    return !boosts.isEmpty() || !factors.isEmpty();
+  }
+
   float ceiling() {
     return ceiling;
   }

@@ -19,12 +19,24 @@ final class Contenders {
   private static final int USUALLY_TOUCHED = 10;
   private static final int MOST_TOUCHED = 32;
 
+  /** Scores some of one segment's docs. */
+  interface Source {
+    Segment segment();
+
+    /** Has what {@link #score} needs read ahead. */
+    void readAhead(int doc, ReadAhead ahead);
+
+    /** Below any score if the doc is another source's. */
+    float score(int doc, float boost);
+  }
+
   /**
    * @param bound of its score, with the boost
    */
-  private record Contender(ScoreCollector from, int doc, float boost, float bound) {}
+  private record Contender(Source from, int doc, float boost, float bound) {}
 
   private final TopHits top;
+  private final int depth;
   private final int enough;
   private final int touchedAtOnce;
   private final List<Contender> waiting = new ArrayList<>();
@@ -49,10 +61,15 @@ final class Contenders {
 
   Contenders(TopHits top, int depth) {
     this.top = top;
+    this.depth = depth;
     this.enoughForAFirstBar =
         Math.min(MOST_PUT_OFF, WAITING_PER_FURTHER_HIT * (depth - USUALLY_TOUCHED));
     this.enough = LEAST_WAITING + Math.max(2 * depth, enoughForAFirstBar);
     this.touchedAtOnce = Math.min(Math.clamp(depth / 3, USUALLY_TOUCHED, MOST_TOUCHED), depth + 1);
+  }
+
+  int depth() {
+    return depth;
   }
 
   /** A doc that is sure to score less cannot get in. */
@@ -64,7 +81,7 @@ final class Contenders {
     return score > top.bestScore();
   }
 
-  void add(ScoreCollector from, int doc, float boost, float bound) {
+  void add(Source from, int doc, float boost, float bound) {
     if (wasOnAnEarlierPage(bound)) {
       // No bar can rule it out, and docs are quickest to score in the order that they come in.
       next.add(new Contender(from, doc, boost, bound));
@@ -87,6 +104,12 @@ final class Contenders {
   /** Whether a bar from those that wait would be so low that most of them lost their places. */
   boolean areTooFewForABar() {
     return bar() == Float.NEGATIVE_INFINITY && waiting.size() < enoughForAFirstBar;
+  }
+
+  void raiseBarIfDue() {
+    if (!areTooFewForABar()) {
+      raiseBar();
+    }
   }
 
   /** Scores the best for as long as they get in. By the end, the bar may rule out the others. */
@@ -144,18 +167,18 @@ final class Contenders {
       }
     }
     for (int i = 0; i < count; i++) {
-      ordinals[i] = next.get(i).from.segment.ordinal(next.get(i).doc);
+      ordinals[i] = next.get(i).from.segment().ordinal(next.get(i).doc);
     }
     for (int i = 0; i < count; i++) {
-      touched += next.get(i).from.segment.view().hashes().touch(ordinals[i]);
+      touched += next.get(i).from.segment().view().hashes().touch(ordinals[i]);
     }
     for (int i = 0; i < count; i++) {
-      hashes[i] = (int) next.get(i).from.segment.view().hashes().get(ordinals[i]);
+      hashes[i] = (int) next.get(i).from.segment().view().hashes().get(ordinals[i]);
     }
     for (int i = 0; i < count; i++) {
       long lead = TopHits.leadOf(scores[i], hashes[i]);
       if (top.admitsExactly(lead)) {
-        Segment segment = next.get(i).from.segment;
+        Segment segment = next.get(i).from.segment();
         hits.add(TopHits.scored(lead, scores[i], segment.shard(), segment.view(), ordinals[i]));
       }
     }

@@ -67,6 +67,11 @@ final class HitRanking {
     return Stages.rank(search, stages);
   }
 
+  /** Later pages remember scores, and the stages of {@code match: best} have further conditions. */
+  private boolean isPlain() {
+    return !words.plainClauses.isEmpty() && !search.hasAfter() && !search.getWords().getBest();
+  }
+
   private boolean isByWords() {
     return hasWords && search.getSortCount() == 0;
   }
@@ -149,7 +154,7 @@ final class HitRanking {
     TopHits top = rankings.get();
     if (isByWords()) {
       new WordRanking(shards, words, matcher, met, boosts, new Contenders(top, stage.getDepth()))
-          .run();
+          .run(isPlain() ? conditions.unpinned() : null);
       return top;
     }
     QueryTree.Node tree = conditions.tree;

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.docs.Spread;
 import static io.freshet.search.index.docs.DocSet.WINDOW;
 
 import io.freshet.search.index.docs.DocSet;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * whose keyword has changed since leave a few strays in some.
  */
 final class Intersection {
-  /** In a window with fewer, asking about each doc costs less than reading all its bits. */
-  static final int MOST_STRAYS = 16;
+  static final int MOST_STRAYS = Spread.MOST_STRAYS;
 
   /** Passing over so many bits costs as much as passing over one entry of a list. */
   private static final int BITS_PER_ENTRY = 200;

@@ -155,8 +155,7 @@ abstract class Occurrences {
   Occurrences(Reader reader, WeightedDocs bounds, WordQuery.Form form) {
     this.bounds = bounds;
     this.form = form;
-    this.scale =
-        (float) (form.factor() * reader.query.fields.worth(reader.worth, bounds.ceiling()));
+    this.scale = reader.query.scaleOf(form, reader.worth, bounds.ceiling());
   }
 
   /** As {@link FieldWeights#weigh} gives it. */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * the others' bounds need not allow for what a whole field earns.
  */
 @SuppressWarnings("ReferenceEquality")
-final class ScoreCollector implements MatchCollector {
-  final Segment segment;
+final class ScoreCollector implements MatchCollector, Contenders.Source {
+  private final Segment segment;
   private final SegmentWords words;
   private final Contenders contenders;
   private final Boosts boosts;
@@ -110,14 +110,20 @@ final class ScoreCollector implements MatchCollector {
     contenders.raiseBarIfEnough();
   }
 
-  void readAhead(int doc, ReadAhead ahead) {
+  @Override
+  public Segment segment() {
+    return segment;
+  }
+
+  @Override
+  public void readAhead(int doc, ReadAhead ahead) {
     if (known == null || known.get(doc) <= 0) {
       words.readAhead(doc, ahead);
     }
   }
 
-  /** Below any score if the doc is another collector's. */
-  float score(int doc, float boost) {
+  @Override
+  public float score(int doc, float boost) {
     if (known != null && known.get(doc) > 0) {
       return known.get(doc) * boost;
     }

@@ -265,6 +265,15 @@ final class WordBounds {
     }
   }
 
+  /** Notes that so many tiers of its only word have been ranked. */
+  void passOver(int tiers) {
+    Word word = words.getFirst();
+    word.tiers = word.tiers.isEmpty() ? word.all.tiers() : word.tiers;
+    for (int i = 0; i < tiers; i++) {
+      word.endTier();
+    }
+  }
+
   /** The word whose next tier lowers the ceiling most for its length; null if none has one. */
   @Nullable Word nextTier() {
     for (Word word : words) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import io.freshet.search.index.docs.DocSet;
 import com.google.common.base.Ascii;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.BestOfTerms;
@@ -89,6 +90,12 @@ final class WordQuery {
   /** For each clause, its forms. */
   final List<List<Form>> wanted = new ArrayList<>();
 
+  /**
+   * The same with the rarest first, if a match needs every clause and each form is one term. It is
+   * empty otherwise.
+   */
+  final List<List<Form>> plainClauses;
+
   final List<Form> unwanted = new ArrayList<>();
 
   /**
@@ -161,29 +168,54 @@ final class WordQuery {
             ? Form.of(words.getWhole(), words.getWhole(), WHOLE_FIELD_SHARE * allWords, 1, "word")
             : null;
     wholeFields = whole == null ? null : new WholeFields(whole.terms);
+    plainClauses = findPlainClauses();
     touchTerms(shards.segments(), statistics.getRaritiesCount() > 0);
+  }
+
+  private List<List<Form>> findPlainClauses() {
+    if (least < wanted.size() || overlap.counts) {
+      return List.of();
+    }
+    for (List<Form> forms : wanted) {
+      for (Form form : forms) {
+        if (form.terms.length != 1 || NearPhrase.isNeededFor(form.own)) {
+          return List.of();
+        }
+      }
+    }
+    List<List<Form>> rarestFirst = new ArrayList<>(wanted);
+    rarestFirst.sort((one, other) -> Float.compare(other.getFirst().rarity, one.getFirst().rarity));
+    return rarestFirst;
+  }
+
+  /** What a code of 1 is at most worth in a score, by {@link FieldWeights#worth}. */
+  float scaleOf(Form form, float usualWorth, int ceiling) {
+    return (float) (form.factor * fields.worth(usualWorth, ceiling));
   }
 
   /** Each segment would otherwise wait for one cache miss after another. */
   private void touchTerms(List<Segment> segments, boolean isScored) {
     List<Term> terms = new ArrayList<>();
-    for (List<Form> forms : wanted) {
+    boolean isLazy = isScored && !plainClauses.isEmpty();
+    for (List<Form> forms : isLazy ? plainClauses : wanted) {
       for (Form form : forms) {
         if (form.spelling.getRelation() != Clause.Relation.SPACING) {
           Collections.addAll(terms, form.terms);
         }
       }
     }
-    if (wholeFields != null && isScored) {
+    if (wholeFields != null && isScored && (!isLazy || wanted.size() == 1)) {
       terms.add(wholeFields.marker());
     }
     long sum = 0;
     for (int reads = 1;
-        reads <= Dictionary.READS_TO_DOCS && terms.size() <= MOST_TOUCHED;
+        reads <= Dictionary.READS_TO_DOCS - (isLazy ? 1 : 0) && terms.size() <= MOST_TOUCHED;
         reads++) {
       for (Segment segment : segments) {
         Dictionary dictionary = segment.contents().dictionary();
-        for (int i = 0; i < terms.size(); i++) {
+        // A Conjunction seldom needs more than the rarest word of a small segment.
+        int needed = isLazy && segment.maxDoc() <= DocSet.WINDOW ? 1 : terms.size();
+        for (int i = 0; i < Math.min(needed, terms.size()); i++) {
           sum += dictionary.touch(terms.get(i), reads);
         }
       }

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import java.util.Comparator;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
@@ -44,6 +45,20 @@ final class WordRanking {
   /** Scoring the matches that loose bounds let through costs as much as reading so many layouts. */
   private static final double LAYOUTS_PER_MATCH = 2;
 
+  /** The large segments set a bar, at which the small ones need read little. */
+  private static final Comparator<Pass> LARGEST_FIRST =
+      (one, other) -> Integer.compare(other.segment().maxDoc(), one.segment().maxDoc());
+
+  /** The ranking of some of a segment's docs that do not have the query as a whole field. */
+  interface Pass {
+    Segment segment();
+
+    /** False if no tier is worth it at the present bar. */
+    boolean rankNextTier() throws IOException;
+
+    void rankTheRest() throws IOException;
+  }
+
   private record Lengths(ImmutableIntArray fields) {}
 
   /** A segment's matches: the sets that find them, and those that are asked last. */
@@ -59,6 +74,7 @@ final class WordRanking {
   private final WordBounds.Met met;
   private final Boosts boosts;
   private final Contenders contenders;
+  private final Candidates candidates;
 
   WordRanking(
       ShardSet shards,
@@ -74,15 +90,25 @@ final class WordRanking {
     this.matcher = matcher;
     this.boosts = boosts;
     this.contenders = contenders;
+    candidates = new Candidates(contenders, contenders.depth(), boosts, words.cache);
   }
 
-  void run() throws IOException {
-    for (Segment segment : segments) {
-      rankWholeFields(segment, words.in(segment));
-    }
-    contenders.raiseBar();
+  /**
+   * @param allowed the matcher's conditions without the words, if it may try a {@link PlainRanking}
+   */
+  void run(@Nullable Matcher allowed) throws IOException {
+    PlainRanking.Shared shared =
+        new PlainRanking.Shared(words, candidates, contenders, this::rankAfterTiers);
     List<Pass> passes = new ArrayList<>(segments.size());
+    List<Segment> others = new ArrayList<>();
     for (Segment segment : segments) {
+      if (allowed == null || !PlainRanking.addPasses(shared, segment, allowed, passes)) {
+        others.add(segment);
+        rankWholeFields(segment, words.in(segment));
+      }
+    }
+    raiseBar();
+    for (Segment segment : others) {
       addPasses(segment, words.in(segment), passes);
     }
     for (boolean goesOn = true; goesOn; ) {
@@ -90,6 +116,7 @@ final class WordRanking {
       for (Pass pass : passes) {
         goesOn |= pass.rankNextTier();
       }
+      candidates.passOn();
       if (!contenders.areTooFewForABar()) {
         contenders.raiseBar();
       } else if (!goesOn) {
@@ -97,13 +124,33 @@ final class WordRanking {
         goesOn = contenders.bar() > Float.NEGATIVE_INFINITY;
       }
     }
+    passes.sort(LARGEST_FIRST);
     for (Pass pass : passes) {
-      while (pass.rankNextTier()) {
-        contenders.raiseBar();
-      }
-      pass.rankTheRest();
+      finish(pass);
     }
+    candidates.passOn();
     contenders.settle();
+  }
+
+  private void raiseBar() {
+    candidates.passOn();
+    contenders.raiseBar();
+  }
+
+  private void finish(Pass pass) throws IOException {
+    while (pass.rankNextTier()) {
+      raiseBar();
+    }
+    pass.rankTheRest();
+  }
+
+  private void rankAfterTiers(Segment segment, int tiers) throws IOException {
+    if (matcher.matches(segment) != DocSets.NONE) {
+      WordBounds bounds = words.in(segment).bounds(met, null);
+      Pass pass = new MatcherPass(segment, bounds, matchesIn(segment).strong);
+      bounds.passOver(tiers);
+      finish(pass);
+    }
   }
 
   private void rankWholeFields(Segment segment, SegmentWords found) throws IOException {
@@ -159,13 +206,14 @@ final class WordRanking {
     Intersection docs = matchesIn(segment).strong;
     UsualLengths lengths = words.overlap.counts ? lengthsIn(segment, docs) : null;
     if (lengths == null) {
-      passes.add(new Pass(segment, bounds, docs));
+      passes.add(new MatcherPass(segment, bounds, docs));
       return;
     }
-    passes.add(new Pass(segment, found.bounds(met, lengths.range), docs));
+    MatcherPass usual = new MatcherPass(segment, found.bounds(met, lengths.range), docs);
+    passes.add(usual);
     if (lengths.apart.size() > 0) {
-      passes.getLast().collector.requireLast(lengths.usual);
-      passes.add(new Pass(segment, bounds, docs.within(segment, lengths.apart)));
+      usual.collector.requireLast(lengths.usual);
+      passes.add(new MatcherPass(segment, bounds, docs.within(segment, lengths.apart)));
     }
   }
 
@@ -182,8 +230,8 @@ final class WordRanking {
             UsualLengths::bytes);
   }
 
-  /** The ranking of some of a segment's docs that do not have the query as a whole field. */
-  private final class Pass {
+  /** A pass for words and conditions of any kind. */
+  private final class MatcherPass implements Pass {
     private final Segment segment;
     private final WordBounds bounds;
     private final Lifts lifts;
@@ -200,7 +248,7 @@ final class WordRanking {
     private Intersection lifted;
     private float liftedUpTo;
 
-    Pass(Segment segment, WordBounds bounds, Intersection docs) {
+    MatcherPass(Segment segment, WordBounds bounds, Intersection docs) {
       this.segment = segment;
       this.bounds = bounds;
       this.docs = docs;
@@ -241,8 +289,13 @@ final class WordRanking {
       return lifted;
     }
 
-    /** False if no tier is worth it at the present bar. */
-    boolean rankNextTier() throws IOException {
+    @Override
+    public Segment segment() {
+      return segment;
+    }
+
+    @Override
+    public boolean rankNextTier() throws IOException {
       WordBounds.Word word = usesTiers && collector.isHopeful() ? bounds.nextTier() : null;
       if (word == null || !isWorthIt(word.nextTierSize())) {
         return false;
@@ -264,7 +317,8 @@ final class WordRanking {
               <= costOfTheRest;
     }
 
-    void rankTheRest() throws IOException {
+    @Override
+    public void rankTheRest() throws IOException {
       if (!collector.isHopeful()) {
         return;
       }
