@@ -34,6 +34,7 @@ final class Part {
   private final Probe probe;
   private final Extents extents;
   private final int words;
+  private final ScanRoom room = ScanRoom.ofThisThread();
   private final BitSet done = new BitSet();
 
   /** Null if every slot is read. */
@@ -111,21 +112,21 @@ final class Part {
     float[] loosest = extents.loosest();
     float[] sines = extents.sines();
     float slack = probe.slack(wanted);
-    float[] margins = shard.margins(highest.length);
+    float[] margins = room.floats(highest.length);
     Clusters.margins(highest, loosest, sines, wanted, slack, margins);
     long cost = 0;
-    int[] left = shard.picked;
+    int[] left = room.picked;
     for (int next = 0; next < highest.length && cost <= mostCost; ) {
       int count = 0;
       for (; next < highest.length && count < CENTRES_AT_ONCE; next++) {
+        next = firstNotNegative(margins, next, highest.length);
         left[count] = next;
-        count += ~Float.floatToRawIntBits(margins[next] + 0f) >>> (Integer.SIZE - 1);
+        count += next < highest.length && !done.get(next) ? 1 : 0;
       }
       probe.touch(left, count);
       for (int i = 0; i < count; i++) {
         int cluster = left[i];
-        if (!done.get(cluster)
-            && extents.size(cluster) > 0
+        if (extents.size(cluster) > 0
             && Clusters.mayHold(probe.cosine(cluster), loosest[cluster], wanted, slack)) {
           clusters.add(probe.cosine(cluster), number, cluster);
           boolean whole =
@@ -135,6 +136,16 @@ final class Part {
       }
     }
     return cost;
+  }
+
+  /** Or the end. A loop of its own, so that the compiler unrolls it. */
+  private static int firstNotNegative(float[] values, int from, int end) {
+    for (int i = from; i < end; i++) {
+      if (values[i] >= 0) {
+        return i;
+      }
+    }
+    return end;
   }
 
   private boolean mayHold(int cluster, float closeness, float wanted) {
@@ -155,7 +166,7 @@ final class Part {
     float closeness = extents.loosest()[cluster];
     int start = extents.starts()[cluster];
     int end = extents.starts()[cluster + 1];
-    int[] picked = shard.picked;
+    int[] picked = room.picked;
     int all = 0;
     for (int from = start, read = sections == null ? FIRST_READ : 1;
         from < end && mayHold(cluster, closeness, wanted);
@@ -176,7 +187,7 @@ final class Part {
   void addEverySlot(int cluster, long[] sketches, Pool into) {
     int end = extents.starts()[cluster + 1];
     for (int from = extents.starts()[cluster]; from < end; from += LONGEST_READ) {
-      int count = readAll(from, end, LONGEST_READ, shard.picked, sketches);
+      int count = readAll(from, end, LONGEST_READ, room.picked, sketches);
       keepHopeful(cluster, Float.NEGATIVE_INFINITY, sketches, 0, count, into);
     }
   }
@@ -214,8 +225,8 @@ final class Part {
     if (copied != null && (copied.hasNext() || sections == null)) {
       return copied.hasNext() ? sweep(copied.next(), wanted, hopeful) : 0;
     }
-    int count = read(swept, slots.size(), LONGEST_READ, shard.picked, sketches);
-    swept = count < LONGEST_READ ? slots.size() : shard.picked[count - 1] + 1;
+    int count = read(swept, slots.size(), LONGEST_READ, room.picked, sketches);
+    swept = count < LONGEST_READ ? slots.size() : room.picked[count - 1] + 1;
     for (int from = 0, to = 0; from < count; from = to) {
       int cluster = clusterOf(sketches, from);
       while (to < count && clusterOf(sketches, to) == cluster) {
@@ -229,8 +240,8 @@ final class Part {
   }
 
   private int sweep(SectionSketches.Piece piece, float wanted, Pool hopeful) {
-    int[] found = shard.places();
-    float[] highest = shard.margins(found.length);
+    int[] found = room.ints(SectionSketches.SLOTS_OF_A_PIECE);
+    float[] highest = room.floats(SectionSketches.SLOTS_OF_A_PIECE);
     int count = probe.findHopeful(piece, wanted, found, highest);
     hopeful.reserve(count);
     int[] starts = extents.starts();
@@ -273,7 +284,7 @@ final class Part {
 
   private void keepHopeful(
       int cluster, float wanted, long[] sketches, int from, int to, Pool hopeful) {
-    int[] picked = shard.picked;
+    int[] picked = room.picked;
     float base = probe.base(cluster);
     float agreeing = probe.agreeing(cluster);
     long[] accepted = shard.accepted();

@@ -1,7 +1,7 @@
 package io.freshet.search.vector;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.hnsw.FloatHeap;
 
 /**
  * Clusters or slots that wait for a dearer step of a search, each with the most that its cosine is
@@ -104,11 +104,11 @@ final class Pool {
   }
 
   private float cosineOfRank(int rank) {
-    float[] sample = new float[Math.min(size, SAMPLES)];
-    for (int i = 0; i < sample.length; i++) {
-      sample[i] = cosines[(int) ((long) i * size / sample.length)];
+    int samples = Math.min(size, SAMPLES);
+    FloatHeap best = new FloatHeap((int) Math.ceilDiv((long) rank * samples, size));
+    for (int i = 0; i < samples; i++) {
+      best.offer(cosines[(int) ((long) i * size / samples)]);
     }
-    Arrays.sort(sample);
-    return sample[sample.length - (int) Math.ceilDiv((long) rank * sample.length, size)];
+    return best.peek();
   }
 }

@@ -29,13 +29,14 @@ final class Probe {
   private final int count;
   private final byte[] scratch;
 
-  /** With each centre: exact where {@link #agreeing} is known, and otherwise the highest likely. */
+  /**
+   * With each centre: exact where it has been {@link #compared}, and otherwise the highest likely.
+   */
   private final float[] cosines;
 
-  /** Both are 0 for a centre whose code has not been compared. */
-  private final float[] bases;
+  /** A bit for each centre whose code has been compared. */
+  private final long[] compared;
 
-  private final float[] agreeing;
   private final long[] signs;
   private final long[] ones;
   private final long[] twos;
@@ -74,8 +75,7 @@ final class Probe {
     for (int i = 0; i < apart.length; i++) {
       round(i, apart[i]);
     }
-    bases = new float[count];
-    agreeing = new float[count];
+    compared = new long[Math.ceilDiv(count, Long.SIZE)];
     Centre middle = clusters.origin();
     originBase = target.cosine(middle.direction()) * middle.length();
     originAgreeing = agreeing(originBase, middle.length(), DEVIATIONS);
@@ -105,7 +105,7 @@ final class Probe {
   }
 
   private float[] highestOf(Centre origin) {
-    int[] levels = new int[count];
+    int[] levels = ScanRoom.ofThisThread().zeros(count);
     for (int word = 0; word < signs.length; word++) {
       addDisagreeing(
           centres.signs()[word], signs[word], ones[word], twos[word], fours[word], levels);
@@ -115,7 +115,7 @@ final class Probe {
     float twoSteps = 2 * step;
     float[] offsets = centres.offsets();
     float[] factors = centres.factors();
-    float[] highest = new float[levels.length];
+    float[] highest = new float[count];
     for (int i = 0; i < highest.length; i++) {
       highest[i] = base + offsets[i] + factors[i] * (most - twoSteps * levels[i]);
     }
@@ -174,20 +174,21 @@ final class Probe {
 
   /** The target's cosine with a cluster's centre. */
   float cosine(int cluster) {
-    compare(cluster);
+    if ((compared[cluster >>> 6] >>> cluster & 1) == 0) {
+      compared[cluster >>> 6] |= 1L << cluster;
+      cosines[cluster] = centres.cosine(target, cluster, scratch);
+    }
     return cosines[cluster];
   }
 
   /** What every estimate in a cluster starts from. */
   float base(int cluster) {
-    compare(cluster);
-    return bases[cluster];
+    return cosine(cluster) * centres.lengths()[cluster];
   }
 
   /** The most that the signs of a cluster's member are likely to be worth, if all of them agree. */
   float agreeing(int cluster) {
-    compare(cluster);
-    return agreeing[cluster];
+    return agreeing(base(cluster), centres.lengths()[cluster], DEVIATIONS);
   }
 
   private float agreeing(float base, float length, float deviations) {
@@ -198,15 +199,6 @@ final class Probe {
 
   private static float squaredDistance(float base, float length) {
     return Math.abs(1 - 2 * base + length * length);
-  }
-
-  private void compare(int cluster) {
-    if (agreeing[cluster] == 0) {
-      float length = centres.lengths()[cluster];
-      cosines[cluster] = centres.cosine(target, cluster, scratch);
-      bases[cluster] = cosines[cluster] * length;
-      agreeing[cluster] = agreeing(bases[cluster], length, DEVIATIONS);
-    }
   }
 
   /** A cosine that the true one is unlikely to exceed, for the sketch that starts at an index. */

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ShardScan {
   final int source;
 
-  /** Room for the slots of one read. */
-  final int[] picked = new int[Part.LONGEST_READ];
-
   private final VectorStore.View store;
   private final Column.Reader locations;
   private final int ordinalLimit;
@@ -28,9 +25,6 @@ final class ShardScan {
 
   /** The sieve's answer for all items, once it has been asked. */
   private @Nullable Accepted accepted;
-
-  private float[] margins = {};
-  private int[] places = {};
 
   @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
   private long touched;
@@ -67,18 +61,6 @@ final class ShardScan {
   static boolean has(long[] bits, int index) {
     int word = index >>> 6;
     return word < bits.length && (bits[word] >>> index & 1) != 0;
-  }
-
-  /** Room for a number for each of so many clusters or slots. */
-  float[] margins(int clusters) {
-    margins = margins.length < clusters ? new float[clusters] : margins;
-    return margins;
-  }
-
-  /** Room for a number for each slot of a {@link SectionSketches.Piece}. */
-  int[] places() {
-    places = places.length == 0 ? new int[SectionSketches.SLOTS_OF_A_PIECE] : places;
-    return places;
   }
 
   long @Nullable [] accepted() {

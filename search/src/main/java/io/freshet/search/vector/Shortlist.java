@@ -1,6 +1,8 @@
 package io.freshet.search.vector;
 
 import io.freshet.search.vector.VectorScan.Candidate;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -18,7 +20,7 @@ final class Shortlist {
   private static final float ROUNDING_STEPS = 1.5f;
 
   private static final Comparator<Candidate> BY_SCORE =
-      Comparator.comparingDouble(Candidate::highestScore);
+      (one, other) -> Float.compare(one.highestScore(), other.highestScore());
 
   final Code target;
   private final int wanted;
@@ -105,10 +107,16 @@ final class Shortlist {
     }
   }
 
+  /** Leaves none. */
   List<Candidate> bestFirst() {
-    return worstFirst.stream()
-        .filter(candidate -> candidate.highestScore() >= leastScore)
-        .sorted(BY_SCORE.reversed())
-        .toList();
+    List<Candidate> kept = new ArrayList<>(worstFirst.size());
+    while (!worstFirst.isEmpty()) {
+      Candidate next = worstFirst.remove();
+      if (next.highestScore() >= leastScore) {
+        kept.add(next);
+      }
+    }
+    Collections.reverse(kept);
+    return kept;
   }
 }

@@ -118,7 +118,7 @@ public final class VectorScan {
     dimensions = vector.length;
     target = requireNonNull(Code.of(vector));
     shortlist = new Shortlist(target, wanted, boosting);
-    sketches = new long[Part.LONGEST_READ * Sketch.words(kind.width())];
+    sketches = ScanRoom.ofThisThread().sketches(kind.width());
   }
 
   /**

@@ -136,6 +136,52 @@ class LargeSegmentsTest {
     checkWhileItemsChange(IntStream.range(0, 14 * EFFORT).mapToObj(LargeSegmentsTest::request));
   }
 
+  /**
+   * Plain words under bit sets have a ranking of their own. A negation that rules nothing out takes
+   * the same search through the general one.
+   */
+  @Test
+  void plainWordsRankAsAnyOthersDo() {
+    Random random = new Random(SEED);
+    for (int number = 0; number < 500 * EFFORT; number++) {
+      String filter =
+          List.of(
+                  "'counts.views':{'gte':0}",
+                  "'catalog.category':'c%d'".formatted(number % CATEGORIES),
+                  "'catalog.category':['c1','c3'],'counts.views':{'lte':300000}",
+                  "'counts.views':{'lte':700}",
+                  "'tags.tags':'t%d'".formatted(random.nextInt(300)))
+              .get(random.nextInt(5));
+      String boost =
+          List.of(
+                  "'boost':{}",
+                  "'boost':{'counts.quality':{'weight':1,'max':1}}",
+                  "'boost':{'counts.quality':{'weight':10,'min':0.99,'max':1}}",
+                  "'boost_when':[{'filter':{'counts.quality':{'lte':0.1}},'factor':3}]")
+              .get(random.nextInt(4));
+      String q =
+          Stream.generate(() -> WORDS.get((int) Math.pow(WORDS.size(), random.nextDouble()) - 1))
+              .limit(1 + number % 3)
+              .collect(Collectors.joining(" "));
+      String request =
+          "{'q':'%s','limit':%d,'fields':[],%s,'filter':{%s%%s}}"
+              .formatted(q, 1 << random.nextInt(8), boost, filter);
+
+      JsonNode plain = cluster.search(cluster.gateway(), TestCluster.json(request.formatted("")));
+      JsonNode general =
+          cluster.search(
+              cluster.gateway(),
+              TestCluster.json(request.formatted(",'not':{'counts.views':{'lte':-1}}")));
+
+      assertThat(plain.get("hits")).as("%s", request).isEqualTo(general.get("hits"));
+      if (number % 10 == 0) {
+        cluster.commit(
+            TestCluster.ids(plain).stream().limit(5).map(LargeSegmentsTest::changed).toList());
+        cluster.tidy();
+      }
+    }
+  }
+
   /** The sets that bound a boost become bits once a few searches have used them. */
   @Test
   void steepBoostsGiveTheBestHitsAtEveryCut() {

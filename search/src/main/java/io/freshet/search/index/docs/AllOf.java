@@ -2,7 +2,6 @@ package io.freshet.search.index.docs;
 
 import com.google.common.collect.Lists;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 
 /** An intersection. Its smallest part comes first, and those that are not listed last. */
@@ -15,16 +14,11 @@ final class AllOf extends DocSet {
 
   AllOf(List<DocSet> sets) {
     this.sets = sets;
-    // They are few, and every search makes several of these for each segment.
-    for (int i = 1; i < sets.size(); i++) {
-      for (int at = i; at > 0 && orderOf(sets.get(at)) < orderOf(sets.get(at - 1)); at--) {
-        Collections.swap(sets, at, at - 1);
-      }
-    }
+    DocSets.sort(sets, AllOf::orderOf);
   }
 
-  private static long orderOf(DocSet set) {
-    return set instanceof DocBits || set.isListed() ? set.size() : Long.MAX_VALUE;
+  private static double orderOf(DocSet set) {
+    return set instanceof DocBits || set.isListed() ? set.size() : Double.POSITIVE_INFINITY;
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.freshet.search.index.docs;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 
 /** Combines sets. An empty or a whole part is folded away. What it makes is for one thread. */
 @SuppressWarnings("ReferenceEquality")
@@ -11,6 +13,7 @@ public final class DocSets {
   public static final DocSet EVERY = new NoneOf(NONE);
 
   private static final int SPARE_PARTS = 3;
+  private static final int MOST_SORTED_BY_INSERTION = 8;
 
   private DocSets() {}
 
@@ -23,7 +26,8 @@ public final class DocSets {
       return sets.getFirst();
     }
     List<DocSet> parts = new ArrayList<>(sets.size() + SPARE_PARTS);
-    for (DocSet set : sets) {
+    for (int i = 0; i < sets.size(); i++) {
+      DocSet set = sets.get(i);
       if (set == NONE) {
         return NONE;
       }
@@ -62,6 +66,20 @@ public final class DocSets {
       return some.size() == least ? all(some) : NONE;
     }
     return least == 1 ? any(some) : new AtLeast(least, some);
+  }
+
+  /** A stable sort for a few sets. A search sorts such lists several times for each segment. */
+  public static void sort(List<DocSet> sets, ToDoubleFunction<DocSet> key) {
+    if (sets.size() > MOST_SORTED_BY_INSERTION) {
+      sets.sort(Comparator.comparingDouble(key));
+      return;
+    }
+    for (int i = 1; i < sets.size(); i++) {
+      double own = key.applyAsDouble(sets.get(i));
+      for (int at = i; at > 0 && own < key.applyAsDouble(sets.get(at - 1)); at--) {
+        sets.set(at, sets.set(at - 1, sets.get(at)));
+      }
+    }
   }
 
   public static DocSet not(DocSet set) {

@@ -13,8 +13,8 @@ import java.util.function.IntUnaryOperator;
 public final class DocOrder {
   public static final int SECTIONS = Long.SIZE;
 
-  /** A search skips whole windows, so a smaller segment would gain nothing. */
-  private static final int LEAST_DOCS = 2 * DocSet.WINDOW;
+  /** A smaller segment's lists are read whole in a microsecond or two. */
+  private static final int LEAST_DOCS = 1024;
 
   private static final int DOC_BITS = Integer.numberOfTrailingZeros(Postings.MAX_DOCS);
 

@@ -66,9 +66,7 @@ final class HeapPostings extends ListPostings {
 
   @Override
   void copy(int first, int end, int[] into, int at) {
-    for (int index = first; index < end; index++) {
-      into[at + index - first] = entries.entry(index);
-    }
+    entries.copyEntries(first, end, into, at);
   }
 
   @Override

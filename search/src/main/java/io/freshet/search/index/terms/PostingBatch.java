@@ -46,7 +46,8 @@ public final class PostingBatch {
     for (int i = 0; i < size; i++) {
       int entry = entries[i];
       entries[kept] = entry;
-      kept += ~(((entry & CODE_MASK) - least) | (most - (entry & CODE_MASK))) >>> (Integer.SIZE - 1);
+      kept +=
+          ~(((entry & CODE_MASK) - least) | (most - (entry & CODE_MASK))) >>> (Integer.SIZE - 1);
     }
     size = kept;
   }

@@ -82,6 +82,17 @@ final class PostingList extends NumberLists {
     return pool[address(index)] & entryMask;
   }
 
+  /** Copies the entries in [first, end), a slice at a time. */
+  void copyEntries(int first, int end, int[] into, int at) {
+    for (int from = first, to; from < end; from = to) {
+      int slice = sliceOf(from);
+      to = Math.min(end, (PostingPool.FIRST << (slice + 1)) - PostingPool.FIRST);
+      for (int index = from, origin = origins[slice]; index < to; index++) {
+        into[at + index - first] = pool[origin + index * stride] & entryMask;
+      }
+    }
+  }
+
   @Override
   void copy(int first, int[] newDocs, int count, ListsWriter out) throws IOException {
     int sum = 0;

@@ -5,7 +5,7 @@ package io.freshet.search.index.terms;
  * overlap. For one thread.
  */
 public final class ReadAhead {
-  private static final int MOST_LISTS = 128;
+  private static final int MOST_LISTS = 32;
 
   private final NumberLists[] lists = new NumberLists[MOST_LISTS];
   private final int[] indexes = new int[MOST_LISTS];

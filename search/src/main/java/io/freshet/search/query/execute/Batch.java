@@ -1,7 +1,7 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.terms.PostingBatch;
 import io.freshet.search.index.docs.DocSet;
+import io.freshet.search.index.terms.PostingBatch;
 
 /**
  * A thread's room for a batch of docs and a value of each, and for a window. Matchers and

@@ -33,13 +33,15 @@ final class BitFilter {
   final List<DocBits> weak = new ArrayList<>(2);
 
   private final int maxDoc;
+  private final Deadline deadline;
   private final DocBits narrowest;
   private final Spread spread;
 
-  private BitFilter(List<DocSet> sets, int maxDoc) {
+  private BitFilter(List<DocSet> sets, int maxDoc, Deadline deadline) {
+    this.deadline = deadline;
     this.maxDoc = maxDoc;
     DocBits best = (DocBits) sets.getFirst();
-    for (int i = 1; i < sets.size() && maxDoc > DocSet.WINDOW; i++) {
+    for (int i = 1; i < sets.size(); i++) {
       DocBits other = (DocBits) sets.get(i);
       best = other.spread().covered() < best.spread().covered() ? other : best;
     }
@@ -53,20 +55,20 @@ final class BitFilter {
   }
 
   /** Null unless the docs are an intersection of bit sets. */
-  static @Nullable BitFilter of(DocSet docs, int maxDoc) {
+  static @Nullable BitFilter of(DocSet docs, int maxDoc, Deadline deadline) {
     List<DocSet> sets = docs.parts();
     for (int i = 0; i < sets.size(); i++) {
       if (!(sets.get(i) instanceof DocBits)) {
         return null;
       }
     }
-    return new BitFilter(sets, maxDoc);
+    return new BitFilter(sets, maxDoc, deadline);
   }
 
   /** About what reading so many postings costs, in postings that are walked. */
   double costOf(long postings) {
     return Math.min(
-        postings,
+        (double) postings,
         (double) postings * spread.covered() / maxDoc + POSTINGS_PER_SEEK * spread.strays().length);
   }
 
@@ -82,22 +84,17 @@ final class BitFilter {
   /**
    * Gives every allowed doc of a term once, and others. Those that the term lacks have the code 0.
    */
-  void read(Postings term, Batch room, Deadline deadline, Reader reader) throws IOException {
+  void read(Postings term, Batch room, Reader reader) throws IOException {
     PostingBatch batch = room.postings();
     int[] strays = spread.strays();
-    if (POSTINGS_PER_SEEK * strays.length > term.size()) {
-      walk(term, 0, 0, (int) term.size(), batch, deadline, all -> {
-        all.keep(narrowest);
-        reader.accept(all);
-      });
+    int[] stretches = spread.stretches();
+    if ((long) POSTINGS_PER_SEEK * (strays.length + stretches.length) > term.size()) {
+      walk(term, 0, 0, (int) term.size(), batch, narrowest, reader);
       return;
     }
-    int[] stretches = spread.stretches();
     for (int i = 0; i < stretches.length; i += 2) {
-      boolean isAll = maxDoc <= DocSet.WINDOW;
-      int first = isAll ? 0 : term.seek(stretches[i]);
-      int end = isAll ? (int) term.size() : term.seekOnward(stretches[i + 1]);
-      walk(term, isAll ? 0 : stretches[i], first, end, batch, deadline, reader);
+      int first = stretches[i] == 0 ? 0 : term.seek(stretches[i]);
+      walk(term, stretches[i], first, term.seekOnward(stretches[i + 1]), batch, null, reader);
     }
     for (int from = 0; from < strays.length; from += PostingBatch.MOST) {
       int count = Math.min(PostingBatch.MOST, strays.length - from);
@@ -107,13 +104,13 @@ final class BitFilter {
     }
   }
 
-  private static void walk(
+  private void walk(
       Postings term,
       int firstDoc,
       int first,
       int end,
       PostingBatch batch,
-      Deadline deadline,
+      @Nullable DocBits only,
       Reader reader)
       throws IOException {
     for (int from = first, before = firstDoc - 1; from < end; from += PostingBatch.MOST) {
@@ -121,6 +118,9 @@ final class BitFilter {
         deadline.check();
       }
       before = batch.read(term, from, Math.min(end, from + PostingBatch.MOST), before);
+      if (only != null) {
+        batch.keep(only);
+      }
       reader.accept(batch);
     }
   }

@@ -62,6 +62,7 @@ final class Boosts {
 
   private final ShardSet shards;
   private @Nullable List<Leading> leading;
+  private @Nullable Lifts[] lifts = {};
   private final List<Factor> factors = new ArrayList<>();
   private final float sumOfWeights;
   private final List<Boost> boosts;
@@ -71,7 +72,11 @@ final class Boosts {
   Boosts(Search search, ShardSet shards, FilterConditions filters) {
     this.shards = shards;
     boosts = search.getBoostsList();
-    sumOfWeights = (float) (1 + boosts.stream().mapToDouble(Boost::getWeight).sum());
+    double sum = 0;
+    for (int i = 0; i < boosts.size(); i++) {
+      sum += boosts.get(i).getWeight();
+    }
+    sumOfWeights = (float) (1 + sum);
     for (FilterBoost boost : search.getFilterBoostsList()) {
       Condition passes = filters.of(boost.getFilter());
       IdentityHashMap<SearchView, List<DocSet>> byLeaf = new IdentityHashMap<>();
@@ -168,20 +173,30 @@ final class Boosts {
 
   /** What its filters and the items that lead by its fields say of a segment's docs. */
   Lifts liftsIn(Segment segment, SegmentCache cache) {
-    List<Lifts.Lift> lifts = new ArrayList<>();
+    lifts = lifts.length == 0 ? new Lifts[shards.segments().size()] : lifts;
+    Lifts known = lifts[segment.number()];
+    if (known == null) {
+      known = findLifts(segment, cache);
+      lifts[segment.number()] = known;
+    }
+    return known;
+  }
+
+  private Lifts findLifts(Segment segment, SegmentCache cache) {
+    List<Lifts.Lift> found = new ArrayList<>();
     for (Factor factor : factors) {
       DocSet passing = factor.in(segment);
-      lifts.add(
+      found.add(
           factor.value > 1
               ? new Lifts.Lift(passing, 1 / factor.value)
               : new Lifts.Lift(DocSets.not(passing), factor.value));
     }
     // Boosts are added up, so a doc that lacks several loses at least what their product says.
     for (Leading few : leading(cache)) {
-      lifts.add(new Lifts.Lift(few.items.in(segment), few.without, few.beyond));
+      found.add(new Lifts.Lift(few.items.in(segment), few.without, few.beyond));
     }
-    lifts.removeIf(lift -> !lift.docs().isListed());
-    return new Lifts(lifts);
+    found.removeIf(lift -> !lift.docs().isListed());
+    return new Lifts(found);
   }
 
   private List<Leading> leading(SegmentCache cache) {

@@ -14,7 +14,7 @@ final class Candidates {
   static final int MOST = 4096;
 
   /** For fewer, reading their columns costs less than finding their {@link Lifts}. */
-  private static final int LEAST_WORTH_LIFTS = 24;
+  private static final int LEAST_WORTH_LIFTS = 12;
 
   private static final int FIRST_PER_HIT = 4;
 
@@ -24,7 +24,7 @@ final class Candidates {
   /**
    * Those of one source that were added together.
    *
-   * @param required is tested only for those that pass every bound
+   * @param required is tested only for those whose boosts are about to be read
    */
   private record Run(Contenders.Source source, List<DocBits> required, int from, int to) {}
 
@@ -122,24 +122,35 @@ final class Candidates {
     if (count >= LEAST_WORTH_LIFTS && needed() > 0 && boosts.vary()) {
       count = boosts.liftsIn(segment, cache).keepReaching(needed(), found, count, batch);
     }
+    for (int i = 0; i < run.required.size(); i++) {
+      count = keep(run.required.get(i), count);
+    }
     float[] factors = batch.scores();
     boosts.read(segment, found, count, batch.ordinals(), factors);
     float bar = contenders.bar();
     for (int i = 0; i < count; i++) {
       float bound = batch.bounds()[i] * factors[i];
-      if (bound >= bar && allHave(run.required, found[i])) {
+      if (bound >= bar) {
         contenders.add(run.source, found[i], factors[i], bound);
       }
     }
     contenders.raiseBarIfEnough();
   }
 
-  private static boolean allHave(List<DocBits> sets, int doc) {
-    for (int i = 0; i < sets.size(); i++) {
-      if (!sets.get(i).contains(doc)) {
-        return false;
-      }
+  private int keep(DocBits set, int count) {
+    int[] found = batch.docs();
+    int[] isIn = batch.codes();
+    float[] theirs = batch.bounds();
+    // Two loops, so that the cache misses of the first overlap.
+    for (int i = 0; i < count; i++) {
+      isIn[i] = (int) (set.word(found[i]) >>> found[i]) & 1;
     }
-    return true;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      found[kept] = found[i];
+      theirs[kept] = theirs[i];
+      kept += isIn[i];
+    }
+    return kept;
   }
 }

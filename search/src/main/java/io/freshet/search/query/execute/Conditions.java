@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
@@ -21,6 +22,7 @@ final class Conditions {
   /** Null if the search has no tree. */
   final QueryTree.@Nullable Node tree;
 
+  private final boolean hasPins;
   private final Condition ofTree;
   private final @Nullable Condition postFilter;
   private final ShardSet shards;
@@ -56,8 +58,8 @@ final class Conditions {
     boolean needsFilterAlone =
         search.getPinsCount() > 0
             || search.hasProofread()
-            || search.getAggregationsList().stream()
-                .anyMatch(one -> one.getByFilter().getIgnoresQuery());
+            || Iterables.any(
+                search.getAggregationsList(), one -> one.getByFilter().getIgnoresQuery());
     if (keeps && !needsFilterAlone) {
       restrictions.clear();
     }
@@ -72,8 +74,9 @@ final class Conditions {
       }
     }
     restrictions.addAll(own.values());
+    hasPins = search.getPinsCount() > 0;
     pinned =
-        search.getPinsCount() == 0
+        !hasPins
             ? _ -> DocSets.NONE
             : filters.of(
                 Filter.newBuilder()
@@ -93,7 +96,9 @@ final class Conditions {
 
   Matcher unpinned(Condition... conditions) {
     List<Condition> all = restricted(conditions);
-    all.add(segment -> DocSets.not(pinned.in(segment)));
+    if (hasPins) {
+      all.add(segment -> DocSets.not(pinned.in(segment)));
+    }
     return new Matcher(all, shards);
   }
 

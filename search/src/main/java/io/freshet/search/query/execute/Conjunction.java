@@ -111,9 +111,9 @@ final class Conjunction {
   }
 
   /**
-   * Puts those of a batch's docs that have every word into {@link Batch#found}, each with a bound of
-   * its score, and says how many they are. A doc that has several forms of the leading word counts
-   * only for the one that gives it the highest bound, so it is found once.
+   * Puts those of a batch's docs that have every word into {@link Batch#found}, each with a bound
+   * of its score, and says how many they are. A doc that has several forms of the leading word
+   * counts only for the one that gives it the highest bound, so it is found once.
    *
    * @param lead the clause that the batch is of, or {@link #NONE}
    */
@@ -171,7 +171,9 @@ final class Conjunction {
     return kept;
   }
 
-  /** Raises codes to what a further form earns, which may be more than {@link Yardstick#TOP_CODE}. */
+  /**
+   * Raises codes to what a further form earns, which may be more than {@link Yardstick#TOP_CODE}.
+   */
   private static void raise(int[] codes, Word form, float ratio, int count, Batch room) {
     int[] own = room.otherCodes();
     form.docs.codes(room.found(), count, own);

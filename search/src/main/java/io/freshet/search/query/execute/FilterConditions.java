@@ -84,7 +84,7 @@ final class FilterConditions {
     this.deadline = shards.deadline();
     this.cache = cache;
     memory = shards.memory();
-    bytesOfACondition = shards.segments().stream().mapToLong(Segment::maxDoc).sum() / Byte.SIZE;
+    bytesOfACondition = shards.docs() / Byte.SIZE;
     trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
   }
 
@@ -116,7 +116,7 @@ final class FilterConditions {
         isBesideIds |= Iterables.any(all, Filter::hasIds);
         all.forEach(part -> parts.add(of(part, holds)));
         isBesideIds = wasBesideIds;
-        yield segment -> DocSets.all(Lists.transform(parts, part -> part.in(segment)));
+        yield all(parts);
       }
       case NOT -> not(of(filter.getNot(), holds.underNegation()));
       case QUERY -> {
@@ -321,6 +321,20 @@ final class FilterConditions {
         byShard.put(segment.shard(), byLeaf);
       }
       return byLeaf[segment.leaf()];
+    };
+  }
+
+  private static Condition all(List<Condition> parts) {
+    return segment -> {
+      List<DocSet> sets = new ArrayList<>(parts.size());
+      for (int i = 0; i < parts.size(); i++) {
+        DocSet set = parts.get(i).in(segment);
+        if (set.equals(DocSets.NONE)) {
+          return set;
+        }
+        sets.add(set);
+      }
+      return DocSets.all(sets);
     };
   }
 

@@ -1,10 +1,10 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.Spread;
 import static io.freshet.search.index.docs.DocSet.WINDOW;
 
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
+import io.freshet.search.index.docs.Spread;
 import io.freshet.search.index.terms.ListPostings;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -11,7 +11,6 @@ import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOSupplier;
@@ -83,9 +82,11 @@ final class Matcher {
 
   /** Whether nothing rules out most items. */
   boolean matchesMost(List<Segment> segments) {
-    return isListed(segments)
-        && 2 * estimate(segments)
-            > segments.stream().mapToLong(segment -> segment.contents().docs().size()).sum();
+    long items = 0;
+    for (Segment segment : segments) {
+      items += segment.contents().docs().size();
+    }
+    return isListed(segments) && 2 * estimate(segments) > items;
   }
 
   DocSet matches(Segment segment) {
@@ -176,7 +177,7 @@ final class Matcher {
     Delivery delivery = new Delivery(docs.costly, collector);
     List<DocSet> sets = new ArrayList<>(docs.listed);
     sets.removeIf(set -> set.includes(implied));
-    sets.sort(Comparator.comparingDouble(set -> orderOfAsking(set, docs.density(set))));
+    DocSets.sort(sets, set -> orderOfAsking(set, docs.density(set)));
     int strays =
         (int)
             Math.min(Intersection.MOST_STRAYS, list.size() / docs.most.length / POSTINGS_PER_SEEK);

@@ -1,8 +1,6 @@
 package io.freshet.search.query.execute;
 
-import com.google.common.collect.Maps;
 import io.freshet.search.IndexView;
-import io.freshet.search.index.SearchView;
 import io.freshet.search.query.aggregate.Aggregator;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.QueryReply;
@@ -37,7 +35,7 @@ public final class NodeSearch {
     this.search = search;
     lapNanos = search.getProfile() ? deadline.nanoTime() : 0;
     hasWords = search.getWords().getWantedCount() > 0;
-    shards = new ShardSet(Maps.transformValues(views, SearchView.class::cast), memory, deadline);
+    shards = new ShardSet(views, memory, deadline);
     words = new WordQuery(search, shards, cache);
     conditions = new Conditions(search, shards, words);
   }

@@ -197,7 +197,7 @@ abstract class Occurrences {
 
   static final class Word extends Occurrences {
     private static final int LEAST_TESTS_NOTED = 16;
-    private static final int MOST_EXPECTED = 64;
+    private static final int MOST_EXPECTED = 32;
 
     private final Reader reader;
     final Postings term;

@@ -72,7 +72,8 @@ final class PlainRanking {
     if (words.size(0) == 0) {
       return true;
     }
-    BitFilter filter = BitFilter.of(allowed.matches(segment), segment.maxDoc());
+    BitFilter filter =
+        BitFilter.of(allowed.matches(segment), segment.maxDoc(), search.words.deadline);
     if (filter == null) {
       return false;
     }
@@ -108,7 +109,6 @@ final class PlainRanking {
       filter.read(
           marked,
           room,
-          search.words.deadline,
           batch -> {
             whole.keepCandidates(batch);
             filter.thin(batch);
@@ -155,7 +155,8 @@ final class PlainRanking {
       float needed = search.candidates.needed();
       return needed <= 0 || (cost <= FEW_POSTINGS && !isLone)
           ? 1
-          : Math.clamp((long) ((needed - words.ceilingBeside(lead)) / word.scale()), 1, ceiling + 1);
+          : Math.clamp(
+              (long) ((needed - words.ceilingBeside(lead)) / word.scale()), 1, ceiling + 1);
     }
 
     @Override
@@ -219,7 +220,6 @@ final class PlainRanking {
       filter.read(
           docs,
           room,
-          search.words.deadline,
           batch -> {
             batch.keepCodes(least, most);
             filter.thin(batch);

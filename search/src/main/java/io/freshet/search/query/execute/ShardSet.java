@@ -3,6 +3,7 @@ package io.freshet.search.query.execute;
 import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.config.FieldRef;
+import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.index.terms.SegmentView;
@@ -17,11 +18,15 @@ final class ShardSet {
   private final SearchMemory.Claim memory;
   private final List<Segment> segments = new ArrayList<>();
 
-  ShardSet(SortedMap<Integer, SearchView> views, SearchMemory.Claim memory, Deadline deadline) {
+  /**
+   * @param views all are {@link SearchView}s
+   */
+  @SuppressWarnings("unchecked")
+  ShardSet(SortedMap<Integer, IndexView> views, SearchMemory.Claim memory, Deadline deadline) {
     this.memory = memory;
-    this.views = views;
+    this.views = (SortedMap<Integer, SearchView>) (SortedMap<Integer, ?>) views;
     this.deadline = deadline;
-    views.forEach((shard, view) -> {
+    this.views.forEach((shard, view) -> {
       List<SegmentView> leaves = view.segments();
       for (int leaf = 0; leaf < leaves.size(); leaf++) {
         segments.add(new Segment(segments.size(), shard, view, leaf, leaves.get(leaf)));
@@ -31,6 +36,15 @@ final class ShardSet {
 
   SortedMap<Integer, SearchView> views() {
     return views;
+  }
+
+  /** Of all its segments, also those that do not count. */
+  long docs() {
+    long docs = 0;
+    for (int i = 0; i < segments.size(); i++) {
+      docs += segments.get(i).maxDoc();
+    }
+    return docs;
   }
 
   SearchMemory.Claim memory() {
@@ -50,8 +64,8 @@ final class ShardSet {
   /** In the order of its view's leaves. */
   List<Segment> segmentsOf(int shard) {
     int first = 0;
-    for (SearchView earlier : views.headMap(shard).values()) {
-      first += earlier.segments().size();
+    while (first < segments.size() && segments.get(first).shard() < shard) {
+      first++;
     }
     return segments.subList(first, first + requireNonNull(views.get(shard)).segments().size());
   }

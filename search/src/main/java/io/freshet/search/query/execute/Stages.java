@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;
@@ -22,8 +21,11 @@ final class Stages {
   static List<RankedItem> rank(
       Search search, List<IOFunction<Search, List<RankedItem.Builder>>> stages) throws IOException {
     if (stages.size() == 1) {
-      return List.copyOf(
-          Lists.transform(stages.getFirst().apply(search), RankedItem.Builder::build));
+      List<RankedItem> hits = new ArrayList<>();
+      for (RankedItem.Builder hit : stages.getFirst().apply(search)) {
+        hits.add(hit.build());
+      }
+      return hits;
     }
     ByteString after = search.getAfter().getKey();
     int first = after.isEmpty() ? 0 : Byte.toUnsignedInt(after.byteAt(0));

@@ -1,7 +1,7 @@
 package io.freshet.search.query.execute;
 
-import io.freshet.search.index.docs.DocSet;
 import com.google.common.base.Ascii;
+import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.BestOfTerms;
 import io.freshet.search.index.terms.Dictionary;
@@ -178,7 +178,7 @@ final class WordQuery {
     }
     for (List<Form> forms : wanted) {
       for (Form form : forms) {
-        if (form.terms.length != 1 || NearPhrase.isNeededFor(form.own)) {
+        if (form.terms.length != 1) {
           return List.of();
         }
       }

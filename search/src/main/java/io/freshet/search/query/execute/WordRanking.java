@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute;
 
-import java.util.Comparator;
 import com.google.common.primitives.ImmutableIntArray;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
@@ -8,6 +7,7 @@ import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
