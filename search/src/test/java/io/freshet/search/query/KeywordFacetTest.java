@@ -3,10 +3,12 @@ package io.freshet.search.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Ordering;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.request.RequestParser;
+import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
@@ -21,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +41,7 @@ class KeywordFacetTest {
       List.of(
           "{'facets':['tags.tags']}",
           "{'facets':{'tags.tags':{'size':1000}}}",
+          "{'facets':{'tags.tags':{'size':1}}}",
           "{'facets':['tags.tags'],'filter':{'counts.views':{'lt':25}}}",
           "{'facets':['tags.tags'],'filter':{'counts.views':{'lt':2}}}");
 
@@ -70,6 +74,32 @@ class KeywordFacetTest {
     }
   }
 
+  @Test
+  void keywordsThatNodesLeaveOutDoNotChangeThePage(@TempDir Path folder) {
+    cluster = new TestCluster(SEED, folder, 4, 4, 1);
+    cluster.commit(
+        IntStream.range(0, 4 * ITEMS)
+            .mapToObj(id ->
+                cluster.record(
+                    "i" + id,
+                    Map.of(
+                        "tags.tags",
+                        random
+                            .doubles(4)
+                            .mapToObj(at -> "t" + (int) Math.pow(50_000, at))
+                            .toList())))
+            .toList());
+    JsonNode request = TestCluster.json("{'facets':['tags.tags']}");
+    FacetCounts all = plainCount(request, Facet.newBuilder().setDepth(Integer.MAX_VALUE).build());
+    JsonNode facet = cluster.search(request.toString()).at("/facets/tags.tags");
+
+    assertThat(facet.get("exact").asBoolean()).isFalse();
+    assertThat(facet.findValuesAsString("value")).isEqualTo(all.getKeywordsList().subList(0, 10));
+    assertThat(facet.findValues("count"))
+        .map(JsonNode::asLong)
+        .isEqualTo(all.getCountsList().subList(0, 10));
+  }
+
   private ItemRecord item(int id, String prefix, int keywords) {
     List<String> tags =
         Stream.generate(() -> prefix + spelled(random.nextInt(1 + random.nextInt(keywords))))
@@ -91,7 +121,7 @@ class KeywordFacetTest {
 
   private void check(JsonNode request) throws IOException {
     Search search = RequestParser.parse(request, TestCluster.CONFIGURATION).search();
-    FacetCounts expected = plainCount(request, search.getFacets(0).getDepth());
+    FacetCounts expected = plainCount(request, search.getFacets(0));
     for (Ranker ranker : List.of(withoutTables, withTables)) {
       QueryReply.Builder reply = QueryReply.newBuilder();
       ranker.rank(
@@ -106,14 +136,20 @@ class KeywordFacetTest {
     }
   }
 
-  private FacetCounts plainCount(JsonNode request, int depth) {
+  private FacetCounts plainCount(JsonNode request, Facet facet) {
+    int depth = facet.getDepth();
     Map<String, Long> counts =
         cluster.records.values().stream()
             .filter(new BruteForce(request)::matches)
             .flatMap(item -> BruteForce.values(item, "tags.tags").stream().distinct())
             .collect(Collectors.groupingBy(String.class::cast, Collectors.counting()));
     FacetCounts.Builder first = FacetCounts.newBuilder().setTruncated(counts.size() > depth);
+    long least =
+        counts.size() <= depth
+            ? 1
+            : Ordering.<Long>natural().greatestOf(counts.values(), facet.getShown()).getLast() / 4;
     counts.entrySet().stream()
+        .filter(count -> count.getValue() >= least)
         .sorted(
             Map.Entry.<String, Long>comparingByValue()
                 .reversed()

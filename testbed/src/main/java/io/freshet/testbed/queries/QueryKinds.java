@@ -38,6 +38,7 @@ final class QueryKinds {
     Supplier<ObjectNode> vector = () -> vectorSearch().toJson();
     kinds.put("mix", () -> inOwnWords(withVectors.at(dice.nextInt(1 << 30))));
     kinds.put("viewers", () -> inOwnWords(keywords.at(dice.nextInt(1 << 30))));
+    kinds.put("viewers-counted", () -> inOwnWords(keywords.at(dice.nextInt(1 << 30)).withCounts()));
     kinds.put("one-word", () -> boosted(words(1)));
     kinds.put("two-words", () -> boosted(words(2)));
     kinds.put("three-words", () -> boosted(words(3)));

@@ -138,8 +138,7 @@ public final class Counts {
 
   private Tally keywordTally(Facet facet) {
     FrequentKeywords frequent =
-        new FrequentKeywords(
-            facet.getDepth(), bytes -> shards.memory().rankingHolds(answeredBytes + bytes));
+        new FrequentKeywords(facet, bytes -> shards.memory().rankingHolds(answeredBytes + bytes));
     FieldRef field = Segment.ref(facet.getField());
     return shards.views().values().stream().allMatch(view -> shards.mayUseTable(view, field))
         ? new KeywordTally(facet, cache, shards.deadline(), frequent)

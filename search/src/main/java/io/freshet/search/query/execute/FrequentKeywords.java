@@ -1,6 +1,7 @@
 package io.freshet.search.query.execute;
 
 import io.freshet.search.index.StoredKeywords;
+import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,9 +9,16 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 
-/** The most frequent of the keywords that it is offered, for one facet. */
+/**
+ * The most frequent of the keywords that it is offered, for one facet. If they are more than its
+ * depth, it also leaves out those that are far behind the last one that is shown. Items are spread
+ * by their hashes, so such a keyword is not among the first of all nodes together.
+ */
 final class FrequentKeywords {
   private static final int MOST_BYTES_UNTRIMMED = 64 << 10;
+
+  /** A keyword is far behind another if it has less than this part of its count, rounded down. */
+  private static final int FAR_BEHIND = 4;
 
   /** Orders as {@link Counts#MOST_FREQUENT_FIRST} does, and mostly by its rank alone. */
   private record Keyword(long rank, long count, String text, int bytes)
@@ -24,6 +32,7 @@ final class FrequentKeywords {
   }
 
   private final int depth;
+  private final int shown;
   private final LongConsumer holds;
   private final List<Keyword> kept = new ArrayList<>();
 
@@ -32,12 +41,14 @@ final class FrequentKeywords {
 
   private long bytes;
   private long trimmedBytes;
+  private boolean areTooMany;
 
   /**
    * @param holds hears how many bytes the keywords that it keeps come to
    */
-  FrequentKeywords(int depth, LongConsumer holds) {
-    this.depth = depth;
+  FrequentKeywords(Facet facet, LongConsumer holds) {
+    depth = facet.getDepth();
+    shown = facet.getShown() == 0 ? depth : facet.getShown();
     this.holds = holds;
   }
 
@@ -61,6 +72,21 @@ final class FrequentKeywords {
 
   static long countOf(long rank) {
     return rank >>> Integer.SIZE;
+  }
+
+  int shown() {
+    return shown;
+  }
+
+  /**
+   * Notes that there are more keywords than its depth, and gives the least count that is worth
+   * offering.
+   *
+   * @param ofLastShown so many keywords as are shown have at least this count
+   */
+  long expectTooMany(long ofLastShown) {
+    areTooMany = true;
+    return Math.max(1, ofLastShown / FAR_BEHIND);
   }
 
   void offer(BytesRef keyword, long count) {
@@ -92,8 +118,11 @@ final class FrequentKeywords {
 
   FacetCounts result(long total) {
     trim();
-    FacetCounts.Builder result =
-        FacetCounts.newBuilder().setTotal(total).setTruncated(kept.size() > depth);
+    if (areTooMany || kept.size() > depth) {
+      long enough = expectTooMany(kept.get(shown - 1).count);
+      kept.removeIf(keyword -> keyword.count < enough);
+    }
+    FacetCounts.Builder result = FacetCounts.newBuilder().setTotal(total).setTruncated(areTooMany);
     for (Keyword keyword : kept.subList(0, Math.min(depth, kept.size()))) {
       result.addKeywords(keyword.text).addCounts(keyword.count);
     }

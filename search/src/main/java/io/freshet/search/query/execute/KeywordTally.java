@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +36,8 @@ final class KeywordTally implements Counts.Tally {
   private record Window(Object era, int base) {}
 
   private record Totals(List<Object> windows) {}
+
+  private record Counted(KeywordReader keywords, KeywordCounts counts) {}
 
   private final Facet facet;
   private final SegmentCache cache;
@@ -153,11 +154,13 @@ final class KeywordTally implements Counts.Tally {
 
     private void makeRoomFor(int numberLimit) {
       if (counts.length < numberLimit) {
-        counts = Arrays.copyOf(counts, Math.max(numberLimit, keywords.numberLimit()));
+        int[] before = counts;
+        counts = KeywordCounts.zeros(Math.max(numberLimit, keywords.numberLimit()));
+        System.arraycopy(before, 0, counts, 0, before.length);
       }
     }
 
-    void finish() throws IOException {
+    Counted finish() throws IOException {
       if ((long) matches.cardinality() * MOST_ITEMS_PER_MATCH_IN_A_PASS > matches.length()) {
         counts = keywords.countAll(matches, counts, deadline::check);
       } else {
@@ -171,6 +174,7 @@ final class KeywordTally implements Counts.Tally {
       for (int place = 0; place < countsOfFew.length; place++) {
         counts[keywords.numberOfFew(place)] += (int) countsOfFew[place];
       }
+      return new Counted(keywords, new KeywordCounts(counts));
     }
 
     private void count(int[] ordinals) {
@@ -181,41 +185,6 @@ final class KeywordTally implements Counts.Tally {
       for (int i = 0; i < values; i++) {
         counts[keywords.number(i)]++;
       }
-    }
-
-    /** The first number from this one on that has at least a count, or the end. */
-    int nextWith(long least, int from) {
-      int[] all = counts;
-      int number = from;
-      while (number < all.length && all[number] < least) {
-        number++;
-        while (number < all.length - 4
-            && (all[number] | all[number + 1] | all[number + 2] | all[number + 3]) < least) {
-          number += 4;
-        }
-      }
-      return number;
-    }
-
-    /** What so many of its keywords reach, or all of them. */
-    long countOfTheFirst(int keywords) {
-      LongHeap highest = new LongHeap(keywords);
-      long least = 1;
-      for (int at = nextWith(least, 0); at < counts.length; at = nextWith(least, at + 1)) {
-        highest.insertWithOverflow(counts[at]);
-        least = highest.size() < keywords ? 1 : highest.top() + 1;
-      }
-      return highest.size() == 0 ? 1 : highest.top();
-    }
-
-    /** Gives a keyword's count, and leaves 0 in its place. */
-    int take(int number) {
-      if (number < 0 || number >= counts.length) {
-        return 0;
-      }
-      int count = counts[number];
-      counts[number] = 0;
-      return count;
     }
   }
 
@@ -250,29 +219,27 @@ final class KeywordTally implements Counts.Tally {
 
   @Override
   public FacetCounts result() throws IOException {
+    List<Counted> all = new ArrayList<>();
     for (ShardCounts shard : shards.values()) {
-      shard.finish();
+      all.add(shard.finish());
     }
-    long total =
-        facet.getAsksTotal()
-            ? shards.values().stream()
-                .flatMapToInt(shard -> Arrays.stream(shard.counts))
-                .asLongStream()
-                .sum()
-            : 0;
-    // One shard's commonest go first, since they lift the least count above most of the others.
+    long total = facet.getAsksTotal() ? all.stream().mapToLong(one -> one.counts.sum()).sum() : 0;
     Leaders leaders = new Leaders(facet.getDepth() + 1, frequent);
-    shards.values().stream()
-        .findFirst()
-        .ifPresent(first -> offer(first, first.countOfTheFirst(facet.getDepth() + 1), leaders));
-    shards.values().forEach(shard -> offer(shard, 1, leaders));
+    if (!all.isEmpty() && all.getFirst().counts.hasMoreThan(facet.getDepth())) {
+      // One shard's commonest go first, since they lift the least count above most of the others.
+      KeywordCounts first = all.getFirst().counts;
+      long least = frequent.expectTooMany(first.countOfTheFirst(frequent.shown(), 1));
+      leaders.needAtLeast(least);
+      offer(all.getFirst(), all, first.countOfTheFirst(facet.getDepth() + 1, least), leaders);
+    }
+    all.forEach(shard -> offer(shard, all, 1, leaders));
     leaders.passOn();
+    all.forEach(shard -> shard.counts.release());
     return frequent.result(total);
   }
 
-  private void offer(ShardCounts shard, long leastInShard, Leaders leaders) {
-    ShardCounts[] others =
-        shards.values().stream().filter(other -> !other.equals(shard)).toArray(ShardCounts[]::new);
+  private void offer(Counted shard, List<Counted> all, long leastInShard, Leaders leaders) {
+    Counted[] others = all.stream().filter(other -> !other.equals(shard)).toArray(Counted[]::new);
     int[][] known =
         Arrays.stream(others).map(other -> translations(shard, other)).toArray(int[][]::new);
     for (int number = 0, offered = 0; ; number++, offered++) {
@@ -281,8 +248,8 @@ final class KeywordTally implements Counts.Tally {
       }
       // A keyword that reaches a total has at least an equal share of it in some shard.
       long share = Math.ceilDiv(leaders.leastCount(), shards.size());
-      number = shard.nextWith(Math.max(leastInShard, share), number);
-      if (number == shard.counts.length) {
+      number = shard.counts.nextWith(Math.max(leastInShard, share), number);
+      if (number < 0) {
         return;
       }
       leaders.offer(shard.keywords, number, takeTotal(shard, number, others, known));
@@ -293,7 +260,7 @@ final class KeywordTally implements Counts.Tally {
    * By a keyword's number in one shard, one more than that in another; 0 until it is known. A
    * number never changes, so threads may race.
    */
-  private int[] translations(ShardCounts from, ShardCounts to) {
+  private int[] translations(Counted from, Counted to) {
     int length = from.keywords.numberLimit();
     int[] known =
         cache.hasRoomFor((long) Integer.BYTES * length * shards.size() * shards.size())
@@ -307,9 +274,8 @@ final class KeywordTally implements Counts.Tally {
     return known == null ? new int[0] : known;
   }
 
-  private static long takeTotal(
-      ShardCounts shard, int number, ShardCounts[] others, int[][] known) {
-    long total = shard.take(number);
+  private static long takeTotal(Counted shard, int number, Counted[] others, int[][] known) {
+    long total = shard.counts.take(number);
     for (int i = 0; i < others.length; i++) {
       int own = number < known[i].length ? known[i][number] - 1 : -1;
       if (own < 0) {
@@ -318,7 +284,7 @@ final class KeywordTally implements Counts.Tally {
           known[i][number] = own + 1;
         }
       }
-      total += others[i].take(own);
+      total += others[i].counts.take(own);
     }
     return total;
   }

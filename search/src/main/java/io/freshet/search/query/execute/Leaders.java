@@ -20,6 +20,7 @@ final class Leaders {
   private final LongHeap highestRanks;
   private final List<Leader> waiting = new ArrayList<>();
   private long leastRank;
+  private long floor = 1;
 
   Leaders(int wanted, FrequentKeywords frequent) {
     this.wanted = wanted;
@@ -27,9 +28,13 @@ final class Leaders {
     this.highestRanks = new LongHeap(wanted);
   }
 
+  void needAtLeast(long count) {
+    floor = count;
+  }
+
   /** No keyword with a lower count can lead. */
   long leastCount() {
-    return Math.max(1, FrequentKeywords.countOf(leastRank));
+    return Math.max(floor, FrequentKeywords.countOf(leastRank));
   }
 
   /** No keyword may be offered twice. */

@@ -49,7 +49,7 @@ final class FacetParser {
   static void add(FacetRequest request, Search.Builder search) {
     Facet.Builder facet = search.addFacetsBuilder().setField(request.field().id());
     request.edges().forEach(edge -> facet.addEdges(IndexFields.toLong(edge)));
-    facet.setDepth(Math.max(LEAST_DEPTH, 2 * request.size()));
+    facet.setDepth(Math.max(LEAST_DEPTH, 2 * request.size())).setShown(request.size());
     if (request.ignoresOwnFilter() && search.hasFilter()) {
       List<Filter> parts = partsOf(search.getFilter()).toList();
       Filters.Builder rest = search.clearFilter().getFilterBuilder().getAllBuilder();
