@@ -74,3 +74,26 @@ Against 0.6.0's 232 and 652 ms, freshness was 127 and 418. Against its 82 and 25
 
 **The question.** The load machines saw p99s of 175 to 834 ms, where the gateways' samples had 117. How much of that is the load's own, now that it has a collector without pauses and times itself?
 And what is full at 10,000 searches a second, while a third of the cores are idle? The fleet has 75 machines and 75 million items, and some nodes are profiled, cold and warm.
+
+**The result: the tail is the cluster's, and its machines are simply full.** The build was `a7bff301`, on slow hosts that took 12% of the machines' time. Every check passed.
+A search took 84 ms at the median and about 215 at the p99 in each ten seconds, of which 78 and 260 ms (over the whole run) were inside its gateway. The load sent 99% of them within 2.2 ms. Freshness was 200 and 550 ms.
+
+| Cores, of 150, at 5,000 searches a second | |
+|---|---|
+| Ranking and fetching, 190 µs for a search and a shard | 25.5 |
+| The kernel and the tunnels, outside the nodes | 19 |
+| Taken by the hosts | 18 |
+| The loops, for 70,000 messages a second. Their profile is flat | 16 |
+| Workers, mostly for the index | 8 |
+| HTTP; the compiler | 4.5; 4 |
+| Idle | 51 |
+
+- At 7,500 searches a second 6% were refused, and at 10,000 half. Single machines were full while a fifth of the cores idled, and searches that hubs handed back tripled the messages to them.
+- The closed load had half of its shards in after 250 s, and the last after 413 s. Those lay on machines that lost up to half of their time. 150 s later the cluster had still not opened.
+- **I wasted half of the run's 77 core-hours.** The load outlasted its command's time limit, and the next step, which I had queued without looking, began to load again. So the traffic did not follow the load directly, and began 23 s apart on the load machines.
+- Touching the load's whole heap first took up to 40 s, and was dropped again.
+
+## The way for 128 shards, on 291 machines
+
+**The question.** Relays, with gateways that fetch their own hits, begin at 96 shards, and have run at that size only in the simulator. What do a search and a change take there on real machines, and which stage is slowest?
+Can the fleet take the full size's bulk rows, of which 0.6.0 took half? It has 97 shards with only 30 million items, so that the load is short and ranking is cheap, and it switches one setting every 30 s.
