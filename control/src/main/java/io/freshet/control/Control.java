@@ -1,5 +1,6 @@
 package io.freshet.control;
 
+import io.freshet.control.node.SampleRelay;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -184,6 +185,10 @@ public final class Control {
 
   public WatermarkExchange watermarks() {
     return watermarks;
+  }
+
+  public SampleRelay samples() {
+    return node.link.samples();
   }
 
   public Cuts cuts() {

@@ -1,5 +1,7 @@
 package io.freshet.control;
 
+import io.freshet.control.wire.Lags;
+import io.freshet.control.wire.Request;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -72,7 +74,7 @@ final class Membership {
     seat = new ControlSeat(env, consensus, local, link, node, cluster);
     Deputy deputy = new Deputy(env, local, link);
     Reception reception = new Reception(env, local, link, seat, deputy);
-    new ControlServer(env, seat, reception, watermarks::answer, cluster, this::seal).start();
+    new ControlServer(env, seat, reception, this::exchange, cluster, this::seal).start();
     heartbeats =
         new Heartbeats(
             env,
@@ -97,6 +99,11 @@ final class Membership {
     local.onChange(this::followCollections);
     env.loop().execute(this::followCollections);
     env.loop().repeat(COMPLAINT_PERIOD, this::complainUntilJoined);
+  }
+
+  private Lags exchange(Request heartbeat, boolean asLeader) {
+    link.samples().heard(heartbeat.getSamplesMap(), asLeader);
+    return watermarks.answer(heartbeat.getProofs(), asLeader);
   }
 
   void add(Control collection) {

@@ -1,5 +1,6 @@
 package io.freshet.server;
 
+import io.freshet.server.history.History;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
@@ -144,10 +145,12 @@ public final class Server implements AutoCloseable {
     started.push(() -> others.forEach(CollectionWork::close));
     unlessStopped(
         CompletableFuture.runAsync(
-            () ->
-                node.serveCollections(
-                    own -> indexesOf(own, indexes, settings.data()),
-                    services -> start(services, backends, others)),
+            () -> {
+              node.serveCollections(
+                  own -> indexesOf(own, indexes, settings.data()),
+                  services -> start(services, backends, others));
+              new History(backends, node.control().samples(), own -> ledShards(node, own));
+            },
             environment.loop()));
 
     Keys keys =
@@ -179,6 +182,13 @@ public final class Server implements AutoCloseable {
     ShardIndexes own = first.on(collection.environment().disk());
     NodeSizes.serve(collection.environment(), collection.collection(), data, own);
     return own;
+  }
+
+  private static List<Integer> ledShards(Node node, Backend backend) {
+    return node.collections().stream()
+        .filter(each -> each.id().equals(backend.collection()))
+        .flatMap(each -> each.shards().ledShards().stream())
+        .toList();
   }
 
   private static List<Served> served(Node node, Backends backends) {

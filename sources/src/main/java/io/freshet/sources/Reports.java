@@ -70,6 +70,13 @@ final class Reports {
         .build();
   }
 
+  List<SourceStatus> own(Deployment deployment) {
+    return report(deployment).getEntriesList().stream()
+        .map(entry ->
+            merge(entry.getName(), entry.getKind(), List.of(new Line(rpc.self(), entry)), null))
+        .toList();
+  }
+
   List<SourceStatus> gather(ClusterMap map, Deployment deployment) throws InterruptedException {
     Map<String, CompletableFuture<Optional<Long>>> letters = new HashMap<>();
     for (String name : deployment.blocks.sources.keySet()) {

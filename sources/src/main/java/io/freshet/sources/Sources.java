@@ -306,6 +306,12 @@ public final class Sources implements AutoCloseable {
         : inBackground(() -> reports.gather(map, current));
   }
 
+  /** What runs on this node, without its dead letters. It does not block. */
+  public List<SourceStatus> onThisNode() {
+    Deployment current = deployment;
+    return current == null ? List.of() : reports.own(current);
+  }
+
   /** By name, what each connector is doing that has yet to reach the end of its log. */
   public CompletableFuture<Map<String, String>> catchingUp(
       ClusterMap map, Configuration configuration) {

@@ -259,6 +259,11 @@ public final class StagingService {
     }
   }
 
+  /** The shards that this node leads. Call it on the loop. */
+  public List<Integer> ledShards() {
+    return List.copyOf(leaders.keySet());
+  }
+
   private void tickLeaders() {
     Set<Integer> shards = new TreeSet<>(replicas.local().keySet());
     shards.addAll(leaders.keySet());

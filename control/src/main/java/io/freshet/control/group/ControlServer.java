@@ -15,7 +15,6 @@ import io.freshet.control.wire.Epoch;
 import io.freshet.control.wire.Lags;
 import io.freshet.control.wire.Listing;
 import io.freshet.control.wire.Policy;
-import io.freshet.control.wire.Proofs;
 import io.freshet.control.wire.Reply;
 import io.freshet.control.wire.Request;
 import io.freshet.control.wire.StoredValue;
@@ -57,9 +56,9 @@ public final class ControlServer {
     CompletableFuture<Reply> answer(NodeId from, Request request);
   }
 
-  /** Takes a heartbeat's proofs of freshness, and gives what goes with its reply. */
+  /** Takes the proofs and samples that ride on a heartbeat, and gives what goes with its reply. */
   public interface Exchange {
-    Lags answer(Proofs proofs, boolean asLeader);
+    Lags answer(Request heartbeat, boolean asLeader);
   }
 
   /** Ends an epoch of a collection's cut, as {@link io.freshet.control.cut.Sealing} does. */
@@ -158,7 +157,7 @@ public final class ControlServer {
     boolean asLeader = !reply.hasLeader();
     return reply.hasRedirect()
         ? reply
-        : reply.toBuilder().setLags(exchange.answer(heartbeat.getProofs(), asLeader)).build();
+        : reply.toBuilder().setLags(exchange.answer(heartbeat, asLeader)).build();
   }
 
   private static CompletableFuture<Reply> answer(Controller leader, NodeId from, Request request) {

@@ -46,9 +46,17 @@ public final class MissingCopies {
         missing.add("the control group's copy on " + node + " has not caught up");
       }
     }
-    for (CollectionId id : layout.collectionIds()) {
-      ofShards(layout.of(id), Beats.of(id, heartbeats))
-          .forEach(line -> missing.add(id.about(line)));
+    List<String> unheard =
+        layout.members().keySet().stream()
+            .filter(node -> layout.isAlive(node) && !heartbeats.containsKey(node))
+            .toList();
+    unheard.forEach(node -> missing.add("the control leader has not heard from node " + node));
+    // Only heartbeats tell of copies, so a new leader would otherwise name every one.
+    if (unheard.isEmpty()) {
+      for (CollectionId id : layout.collectionIds()) {
+        ofShards(layout.of(id), Beats.of(id, heartbeats))
+            .forEach(line -> missing.add(id.about(line)));
+      }
     }
     return missing.stream().distinct().limit(MAX_LINES).toList();
   }

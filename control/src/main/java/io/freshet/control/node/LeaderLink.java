@@ -45,6 +45,7 @@ public final class LeaderLink {
   private final DeputyChoice deputies;
 
   private final WatermarkExchange watermarks;
+  private final SampleRelay samples;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final List<Runnable> targetListeners = new ArrayList<>();
   private @Nullable NodeId leader;
@@ -62,6 +63,7 @@ public final class LeaderLink {
     this.local = local;
     seeds = node.seeds();
     founders = node.founders(env.self()).stream().map(NodeId::address).toList();
+    samples = new SampleRelay(env.loop());
     deputies = new DeputyChoice(env, local);
     env.rpc().useCarriers(this::carriersTo);
     // So that a fleet's new nodes do not all ask the same seed.
@@ -69,6 +71,10 @@ public final class LeaderLink {
     pausedUntilNanos = env.loop().nanoTime();
     hopefulAtNanos = env.loop().nanoTime();
     redirectedAtNanos = env.loop().nanoTime() - RETRY_PAUSE.toNanos();
+  }
+
+  public SampleRelay samples() {
+    return samples;
   }
 
   /** The founders by this node's seeds, which it names wherever it speaks for its cluster. */
@@ -196,7 +202,7 @@ public final class LeaderLink {
       return answer;
     }
     if (request.hasHeartbeat()) {
-      request.setProofs(watermarks.proofsFor(to));
+      request.setProofs(watermarks.proofsFor(to)).clearSamples().putAllSamples(samples.unsent());
     }
     long askedAt = watermarks.now();
     Request sent =
@@ -233,6 +239,7 @@ public final class LeaderLink {
                 watermarks.heard(to, reply.getLags(), askedAt);
               }
             }
+            samples.answered(sent.getSamplesMap());
             answeredBy(to, reply);
             answer.complete(reply);
           }

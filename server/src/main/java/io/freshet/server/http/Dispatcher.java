@@ -28,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /** Takes a request through the door to its endpoint, and writes the reply or the error. */
 final class Dispatcher {
@@ -243,12 +242,15 @@ final class Dispatcher {
   }
 
   private Timer timer(Route route, int status) {
-    return Timer.builder("freshet.http.requests")
+    List<Integer> bounds =
+        SearchTimers.isSearch(route.path())
+            ? SearchTimers.BOUNDS_MILLIS
+            : List.of(5, 25, 100, 250, 1000, 5000);
+    return Timer.builder(SearchTimers.REQUESTS)
         .description("Time from a request's first line to its reply")
         .tags("route", route.method() + " " + route.path(), "status", Integer.toString(status))
         .serviceLevelObjectives(
-            LongStream.of(5, 25, 100, 250, 1000, 5000)
-                .mapToObj(Duration::ofMillis)
+            bounds.stream().map(Duration::ofMillis)
                 .toArray(Duration[]::new))
         .register(meters);
   }

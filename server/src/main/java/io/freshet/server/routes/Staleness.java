@@ -85,6 +85,36 @@ public record Staleness(ClusterMap map, Watermarks marks, long now, ClusterMap l
     return marks.ofSource(source) == Watermarks.NEVER ? null : now - marks.ofSource(source);
   }
 
+  /**
+   * How far a group's sources are behind at most; null if that is not known, as with a gap. A
+   * derived group is as late as its inputs.
+   */
+  public @Nullable Long sourceLagMillis(GroupSpec group) {
+    Configuration configuration = map.configuration();
+    if (configuration == null) {
+      return null;
+    }
+    List<@Nullable Long> lags = new ArrayList<>();
+    if (group.derive() != null) {
+      for (int input : group.derive().inputGroups()) {
+        GroupSpec spec = configuration.group(input);
+        lags.add(spec == null ? null : sourceLagMillis(spec));
+      }
+    } else if (gaps().stream().anyMatch(gap -> gap.group() == group.id())) {
+      return null;
+    } else {
+      configuration.sourcesOf(group).forEach(source -> lags.add(lagMillis(source)));
+    }
+    long longest = 0;
+    for (Long lag : lags) {
+      if (lag == null) {
+        return null;
+      }
+      longest = Math.max(longest, lag);
+    }
+    return longest;
+  }
+
   /** Refuses a read whose {@code max_lag_ms} this is, if any source or shard may be past it. */
   public void requireWithin(long lagMillis) {
     SortedSet<String> sources = sourcesPast(lagMillis);

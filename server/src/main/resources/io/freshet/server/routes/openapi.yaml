@@ -1104,6 +1104,29 @@ paths:
                         index_bytes: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/status/history:
+    get:
+      operationId: getHistory
+      summary: Searches, nodes and freshness during the last hour, as the console draws them.
+      x-roles: [monitor]
+      parameters:
+        - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 3600, default: 900}}
+      responses:
+        "200":
+          description: About 150 points of equal length. A point of which nothing was recorded is left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from_ms, until_ms, step_ms, points]
+                properties:
+                  from_ms: {type: integer, format: int64}
+                  until_ms: {type: integer, format: int64}
+                  step_ms: {type: integer}
+                  points: {type: array, items: {$ref: "#/components/schemas/HistoryPoint"}}
+                  recent: {$ref: "#/components/schemas/HistoryPoint"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/node:
     get:
       operationId: getUsage
@@ -1338,6 +1361,71 @@ components:
                 properties: {items: {type: integer}, exact: {type: boolean}}
 
   schemas:
+    HistoryPoint:
+      description: >-
+        Searches and nodes are of all collections, and the delays are the worst of this one. A figure
+        that was not measured is absent. `recent` covers the last ten seconds and lists every node and
+        shard. Other points list the eight slowest. The slowest come first.
+      type: object
+      required: [at_ms, has_hole, partial, searches, nodes, silent, down, shards, behind_ms, owed_ms, source_lag_ms, troubles, collections]
+      properties:
+        at_ms: {type: integer, format: int64, description: "When it began, in milliseconds since 1970."}
+        has_hole: {type: boolean, description: Some of its time was not recorded.}
+        partial: {type: boolean, description: "Some time or shard was not measured, so a group may have been further behind."}
+        searches: {$ref: "#/components/schemas/SearchFigures"}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, searches, calls, busy, taken, stalled]
+            properties:
+              id: {type: string}
+              searches: {$ref: "#/components/schemas/SearchFigures"}
+              calls: {$ref: "#/components/schemas/CallFigures"}
+              busy: {type: number, description: The share of its cores that was in use.}
+              taken: {type: number, description: The share of its cores that its host or other programs took.}
+              stalled: {type: number, description: The share of the time for which its main thread was held up.}
+        silent: {type: array, items: {type: string}, description: Up to eight live nodes that sent no figures.}
+        down: {type: array, items: {type: string}, description: Up to eight nodes that were down.}
+        shards:
+          type: array
+          items:
+            type: object
+            required: [shard, unserved_ms]
+            properties:
+              shard: {type: integer}
+              unserved_ms: {type: integer, format: int64}
+        behind_ms: {type: object, additionalProperties: {type: integer, format: int64}, description: "By group, with the delay of its sources."}
+        owed_ms: {type: object, additionalProperties: {type: integer, format: int64}, description: "By group, the age of its oldest lookup or derivation."}
+        source_lag_ms: {type: object, additionalProperties: {type: integer, format: int64}}
+        troubles:
+          description: What each source, lookup or derivation said that was not simply running.
+          type: object
+          additionalProperties:
+            type: object
+            required: [node, state, detail]
+            properties:
+              node: {type: string}
+              state: {type: string}
+              detail: {type: string}
+        collections: {type: object, additionalProperties: {$ref: "#/components/schemas/CallFigures"}}
+    SearchFigures:
+      description: Requests a second at gateways. A refusal is a 429, and a failure a 5xx.
+      type: object
+      required: [answered, refused, failed]
+      properties:
+        answered: {type: number}
+        refused: {type: number}
+        failed: {type: number}
+        median_ms: {type: number}
+        p99_ms: {type: number}
+    CallFigures:
+      description: The calls a second that search replicas answered, and their time with their wait.
+      type: object
+      required: [rate]
+      properties:
+        rate: {type: number}
+        mean_ms: {type: number}
     BackupState:
       type: array
       items:
@@ -1817,6 +1905,7 @@ components:
               owed: {type: integer}
               owed_ms: {type: integer}
               behind_ms: {type: integer, description: "`unserved_ms` plus the delay of its sources. Absent if that is unknown."}
+              sources: {type: array, items: {type: string}, description: The connectors that fill it.}
         sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
         collections:
           type: array

@@ -59,6 +59,14 @@ public final class ExplainRoutes {
         });
   }
 
+  /** Such a cell has the sequence of the delete, and no longer that of its own write. */
+  private boolean wasEmptiedByDelete(Row row, Cell cell) {
+    int owner = backend.configuration().owner();
+    return row.isDeleted()
+        && cell.group() != owner
+        && cell.changedAt() == row.cell(owner).changedAt();
+  }
+
   private CompletableFuture<Reply> explain(ItemId id, Row row, ItemLookup found) {
     // A search replica keeps nothing of a deleted item.
     ItemLookup served =
@@ -68,7 +76,7 @@ public final class ExplainRoutes {
                 found.shard(),
                 found.sequence())
             : found;
-    List<Cell> cells = row.cells();
+    List<Cell> cells = row.cells().stream().filter(cell -> !wasEmptiedByDelete(row, cell)).toList();
     return Futures.all(
             cells.stream()
                 .map(cell -> backend.staging().age(served.shard(), cell.changedAt()))

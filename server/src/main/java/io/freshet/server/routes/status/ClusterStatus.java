@@ -1,7 +1,6 @@
 package io.freshet.server.routes.status;
 
 import static io.freshet.model.SourceState.PROMISED;
-import static java.util.Objects.requireNonNull;
 
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ControlStatus;
@@ -10,7 +9,6 @@ import io.freshet.control.Placement;
 import io.freshet.control.Upgrade;
 import io.freshet.model.Gap;
 import io.freshet.model.config.Configuration;
-import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.ZonedBounds;
 import io.freshet.runtime.NodeId;
 import io.freshet.server.routes.Backend;
@@ -132,11 +130,12 @@ record ClusterStatus(
    * @param owedMs about how long the oldest of those has waited
    * @param behindMs {@code unservedMs} and the delay of the group's sources; null if that is
    *     unknown
+   * @param sources the connectors that fill it
    */
-  record Freshness(long unservedMs, long owed, long owedMs, @Nullable Long behindMs) {
-    Freshness after(@Nullable Long sourceLagMs) {
+  record Freshness(long unservedMs, long owed, long owedMs, @Nullable Long behindMs, List<String> sources) {
+    Freshness after(@Nullable Long sourceLagMs, List<String> names) {
       return new Freshness(
-          unservedMs, owed, owedMs, sourceLagMs == null ? null : unservedMs + sourceLagMs);
+          unservedMs, owed, owedMs, sourceLagMs == null ? null : unservedMs + sourceLagMs, names);
     }
   }
 
@@ -185,7 +184,7 @@ record ClusterStatus(
               groups.put(
                   group.name(),
                   freshness(group.id(), answered)
-                      .after(sourceLag(configuration, group, staleness))));
+                      .after(staleness.sourceLagMillis(group), List.copyOf(configuration.sourcesOf(group)))));
     }
     List<Shard> shards =
         map.shards().stream()
@@ -302,31 +301,8 @@ record ClusterStatus(
             .mapToLong(shard -> shard.owedFor().getOrDefault(group, Duration.ZERO).toMillis())
             .max()
             .orElse(0),
-        null);
-  }
-
-  /** Null if it is not known, as with a gap. A derived group is as late as its inputs. */
-  private static @Nullable Long sourceLag(
-      Configuration configuration, GroupSpec group, Staleness staleness) {
-    long longest = 0;
-    if (group.derive() != null) {
-      for (int input : group.derive().inputGroups()) {
-        Long lag = sourceLag(configuration, requireNonNull(configuration.group(input)), staleness);
-        if (lag == null) {
-          return null;
-        }
-        longest = Math.max(longest, lag);
-      }
-      return longest;
-    }
-    for (String source : configuration.sourcesOf(group)) {
-      Long lag = staleness.lagMillis(source);
-      if (lag == null) {
-        return null;
-      }
-      longest = Math.max(longest, lag);
-    }
-    return staleness.gaps().stream().anyMatch(gap -> gap.group() == group.id()) ? null : longest;
+        null,
+        List.of());
   }
 
   private static List<String> gapProblems(Staleness staleness) {

@@ -1,5 +1,6 @@
 package io.freshet.server.routes.status;
 
+import io.freshet.server.history.HistoryRoutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Streams;
@@ -42,7 +43,8 @@ public final class StatusRoutes {
     return List.of(
         Route.get("/v1/status", this::status).allow(Permission.MONITOR).forRecovery(),
         Route.get("/v1/status/sizes", _ -> Sizes.read(backend).thenApply(Reply::value))
-            .allow(Permission.MONITOR));
+            .allow(Permission.MONITOR),
+        new HistoryRoutes(backend, backends).route());
   }
 
   /** What holds for every collection alike. */

@@ -1,6 +1,6 @@
 // Builds elements. Text only ever becomes a text node, so users' values cannot become markup.
 
-const SVG_TAGS = new Set(["svg", "line", "polyline"]);
+const SVG_TAGS = new Set(["svg", "line", "polyline", "rect", "title"]);
 const LISTENERS = ["onclick", "onsubmit"];
 
 /** The attributes `click` and `submit` are event listeners. Null children are left out. */
@@ -92,4 +92,19 @@ export function link(page, argument, options = {}) {
 
 export const count = (number) => Math.round(number).toLocaleString("en");
 
-export const duration = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : `${(ms / 1000).toFixed(1)} s`);
+export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+export const percent = (share) => `${Math.round(100 * share)}%`;
+
+export const duration = (ms) => (ms > 0 && ms < 1 ? "<1 ms" : ms < 999.5 ? `${Math.round(ms)} ms` : ms < 100_000 ? `${(ms / 1000).toFixed(1)} s` : `${Math.round(ms / 60_000)} min`);
+
+export const clock = (ms) => new Date(ms).toLocaleTimeString("en", { hourCycle: "h23" });
+
+/** Red past its limit, and amber past half of it. */
+export const judged = (value, limit, text) => styled(value > limit ? "bad" : value > limit / 2 ? "warn" : "", text);
+
+/** It cuts between the characters that a reader sees. */
+export function shortText(text, most) {
+  const cut = text.length > most ? new Intl.Segmenter().segment(text).containing(most).index : text.length;
+  return cut < text.length ? `${text.slice(0, cut)}…` : text;
+}

@@ -26,6 +26,7 @@ const chooser = document.getElementById("collection");
 
 let timer;
 let latest = 0;
+let opened;
 
 /** Why the last button's request failed. It is shown until the next, or until the page is left. */
 let failedAction = null;
@@ -42,7 +43,10 @@ function open() {
   const [name, argument, options] = wantedPage();
   document.querySelectorAll("nav a").forEach((tab) => (tab.ariaCurrent = tab.hash === `#${name}` ? "page" : null));
   failedAction = null;
-  main.replaceChildren();
+  if (name !== opened || !PAGES.get(name).staysInPlace) {
+    main.replaceChildren();
+  }
+  opened = name;
   show();
   const form = PAGES.get(name).form;
   if (form) {

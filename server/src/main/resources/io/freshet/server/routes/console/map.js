@@ -1,6 +1,7 @@
 // One cell for each node and each shard. Clicking a cell keeps its description on show.
 
-import { card, count, h, styled } from "./dom.js";
+import { card, count, h, plural, styled } from "./dom.js";
+import { whySlow } from "./incidents.js";
 
 const DENSE_ABOVE = 64;
 const MAX_ZONES = 8;
@@ -8,7 +9,9 @@ const BUSY_BACKLOG = 50_000;
 
 let chosen;
 
-export function clusterMap(status) {
+/** `recent` is the history's last point, if there is one. */
+export function clusterMap(status, recent) {
+  const slowness = new Map(recent?.nodes.map((node) => [node.id, whySlow(node, recent.nodes)]));
   const problemsOf = Map.groupBy(status.problems.flatMap(cellsNamedIn), ([key]) => key);
   const descriptions = new Map();
   const description = () => descriptions.get(chosen) ?? "Choose a cell for its details.";
@@ -31,7 +34,7 @@ export function clusterMap(status) {
   const content = [
     [...rows].flatMap(([title, nodes]) => [
       styled("quiet", title),
-      cells(status.nodes, nodes.map((node) => nodeCell(node, led.get(node.id) ?? [], status.control?.leader))),
+      cells(status.nodes, nodes.map((node) => nodeCell(node, led.get(node.id) ?? [], status.control?.leader, slowness.get(node.id)))),
     ]),
     styled("quiet", "Shards"),
     cells(status.shards, status.shards.map((shard) => shardCell(shard, down))),
@@ -46,21 +49,22 @@ function cellsNamedIn(problem) {
   return [...new Set([...nodes, ...shards])].map((key) => [key, problem]);
 }
 
-function nodeCell(node, led, controlLeader) {
+function nodeCell(node, led, controlLeader, slowness) {
   if (!controlLeader) {
     return [`Node ${node.id}`, "warn", "unknown, since the control group does not answer"];
   }
-  const [style, state] = !node.alive ? ["bad", "down"] : node.draining ? ["warn", "draining"] : ["good", "up"];
-  return [`Node ${node.id}`, style, `${state}, leads ${led.length} shards, roles ${node.roles.join(", ")}`];
+  const [style, state] = !node.alive ? ["bad", "down"] : node.draining ? ["warn", "draining"] : node.slow || slowness ? ["warn", "slow"] : ["good", "up"];
+  return [`Node ${node.id}`, style, `${state}, leads ${plural(led.length, "shard")}, roles ${node.roles.join(", ")}${slowness ? `; ${slowness}` : ""}`];
 }
 
 function shardCell(shard, down) {
   const key = `Shard ${shard.shard}`;
-  const places = `staging on ${shard.staging.join(", ")}; search on ${shard.search.join(", ")}`;
+  const named = (nodes) => nodes.map((node) => (down.has(node) ? `${node} (down)` : node)).join(", ");
+  const places = `staging on ${named(shard.staging)}; search on ${named(shard.search)}`;
   if (!shard.leader) {
     return [key, "bad", `no leader answers; ${places}`];
   }
   const backlog = shard.head - shard.cut;
   const degraded = backlog > BUSY_BACKLOG || [...shard.staging, ...shard.search].some((node) => down.has(node));
-  return [key, degraded ? "warn" : "good", `${count(shard.items)} items, backlog ${Number.isNaN(backlog) ? "unknown" : count(backlog)}, led by ${shard.leader}; ${places}`];
+  return [key, degraded ? "warn" : "good", `${plural(shard.items, "item")}, backlog ${Number.isNaN(backlog) ? "unknown" : count(backlog)}, led by ${shard.leader}; ${places}`];
 }

@@ -1,122 +1,134 @@
-// Freshness, rates and the map, from /v1/status.
+// The first page: the present from /v1/status, and the past from /v1/status/history.
 
 import { call } from "./api.js";
-import { card, count, duration, h, styled, table } from "./dom.js";
+import { slotsOf } from "./charts.js";
+import { card, clock, duration, go, h, link, plural, styled } from "./dom.js";
+import { counted, groups, Rates, sources, stages } from "./freshness.js";
+import { incidentsIn, usualIn } from "./incidents.js";
 import { clusterMap } from "./map.js";
+import { collections, nodes, shards, tiles } from "./searches.js";
 
-const PROMISED_MS = 5000;
-const CHART_TOP_MS = 30_000;
-const CHART_SPAN_MS = 60_000;
+const RANGES = new Map([["300", "5 minutes"], ["900", "15 minutes"], ["3600", "1 hour"]]);
+const USUAL_RANGE = "900";
+const REFRESH_MS = 1000;
+const PERIOD_MS = 2000;
 const RATE_SPAN_MS = 5000;
-const SHARDS_PER_SECOND = 100;
+const INCIDENTS_SHOWN = 6;
 
-/** The statuses of the last minute, the oldest first, each with the time `at` which it came. */
-let history = [];
+/** The verdict goes by this much of the past, since a slow search is counted only when it ends. */
+const PRESENT_SECONDS = 16;
 
-export async function overview() {
-  const status = { ...(await call("GET", "v1/status")), at: performance.now() };
-  history = [...history.filter((old) => status.at - old.at <= CHART_SPAN_MS), status];
-  const earlier = history.find((old) => status.at - old.at <= RATE_SPAN_MS) ?? status;
-  const rates = new Rates(earlier === status ? (history.at(-2) ?? status) : earlier, status);
+/** A status calls every node and shard, so a large cluster is asked for one less often. */
+const STATUS_CALLS_A_SECOND = 50;
+
+/** The last reply from each path, with the time `at` which it came. */
+const replies = new Map();
+
+/** The statuses of the last seconds, the oldest first. */
+let statuses = [];
+
+async function fetched(path, lastsMs) {
+  const last = replies.get(path);
+  if (!last || performance.now() - last.at >= lastsMs(last)) {
+    replies.delete(path);
+    replies.set(path, { ...(await call("GET", path)), at: performance.now() });
+  }
+  return replies.get(path);
+}
+
+/** The status is still worth showing without it. */
+const historyOf = (seconds) => fetched(`v1/status/history?seconds=${seconds}`, (last) => last.step_ms).catch(() => undefined);
+
+function ratesUpTo(status) {
+  statuses = [...statuses.filter((old, index) => old !== status && (status.at - old.at <= RATE_SPAN_MS || index >= statuses.length - 2)), status];
+  return new Rates(statuses.find((old) => old !== status && status.at - old.at <= RATE_SPAN_MS) ?? statuses.at(-2) ?? status, status);
+}
+
+export async function overview(_, __, options) {
+  const range = RANGES.has(options.range) ? options.range : USUAL_RANGE;
+  const [status, present, past] = await Promise.all([
+    fetched("v1/status", (last) => (1000 * (last.nodes.length + last.shards.length)) / STATUS_CALLS_A_SECOND),
+    historyOf(PRESENT_SECONDS),
+    historyOf(range),
+  ]);
+  const rates = ratesUpTo(status);
+  const view = viewOf(past, present?.recent, options);
+  const usual = usualIn(past?.points ?? []);
+  const fillers = (group) => status.groups[group]?.sources ?? [];
   return {
     content: [
-      health(status),
+      verdict(status, present, present ? incidentsIn(slotsOf(present), usual, fillers) : []),
+      rangeBar(range, view),
+      past ? tiles(view) : styled("bad", "The history cannot be read now."),
+      incidents(incidentsIn(view.slots, usual, fillers), view, past),
+      nodes(status, view),
+      groups(status, view),
+      sources(status, rates, view),
       h("div", { class: "columns" },
-        freshness(status),
-        h("div", { class: "stack" }, stages(status, rates), clusterMap(status))),
-      sources(status, rates),
+        h("div", { class: "stack" }, shards(status, view), stages(status, rates)),
+        h("div", { class: "stack" }, clusterMap(status, present?.recent), collections(status, view))),
     ],
-    // A status asks every shard, so a large cluster is asked less often.
-    refreshMs: 1000 * Math.max(1, status.shards.length / SHARDS_PER_SECOND),
+    refreshMs: REFRESH_MS,
   };
 }
 
-/** How fast counters rose between two statuses. */
-class Rates {
-  constructor(before, after) {
-    Object.assign(this, { before, after });
-  }
+/** Its links only change what it shows, so the page stays in place. */
+overview.staysInPlace = true;
 
-  /** `read` gives a list of counters. One that is unknown at either end, or was reset, counts as 0. */
-  of(read) {
-    const before = read(this.before);
-    const rise = sum(read(this.after).map((value, index) => Math.max(0, value - before[index]) || 0));
-    return this.before === this.after ? "…" : `${count((1000 * rise) / (this.after.at - this.before.at))}/s`;
-  }
+/** What the cards show: the places of the past, and one `point`, which is the present unless a moment was chosen. */
+function viewOf(past, recent, options) {
+  const slots = past ? slotsOf(past) : [];
+  const chosen = slots.find(({ at, step }) => at <= Number(options.at) && Number(options.at) < at + step);
+  const linkTo = (changes) => link("overview", "", { ...options, ...changes });
+  const showsAll = (name) => options.all === name;
+  return {
+    slots,
+    point: chosen ? chosen.point : recent,
+    chosenAt: chosen?.at,
+    when: chosen ? `at ${clock(chosen.at)}` : "in the last 10 s",
+    linkTo,
+    choose: (at) => go(linkTo({ at })),
+    showsAll,
+    more: (name, total) => h("p", {}, h("a", { href: linkTo({ all: showsAll(name) ? "" : name }) }, showsAll(name) ? "Show fewer" : `Show all ${total}`)),
+  };
 }
 
-const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
-
-const isBlind = (status) => status.shards.every((shard) => !shard.leader);
-
-/** A figure over all shards is a lower bound if some do not answer, and says nothing if that is 0. */
-const figure = (status, value, text) => (!status.partial ? text(value) : value > 0 ? `at least ${text(value)}` : "unknown");
-
-const counted = (status, value, noun) => (status.partial && value === 0 ? `${noun}: unknown` : `${figure(status, value, count)} ${noun}`);
-
-const sourcesUnknown = (status) => !status.cluster || status.problems.includes("the state of the sources cannot be read");
-
-function deadLetters(status) {
-  const total = sum(status.sources.map((source) => source.dead_letters));
-  return sourcesUnknown(status) || Number.isNaN(total) ? "dead letters: unknown" : `${count(total)} dead letters`;
+function verdict(status, present, current) {
+  const slow = current.filter((incident) => incident.headline);
+  const headline = ["failed", "refused", "slow"].map((key) => slow.find((incident) => incident.key === key)).find(Boolean)?.headline ?? slow[0]?.headline;
+  const heard = new Set(present?.recent?.nodes.map((node) => node.id));
+  const unheard = status.nodes.filter((node) => node.alive && !heard.has(node.id));
+  const [style, title] = !status.healthy ? ["bad", "Not healthy"] : headline ? ["bad", headline] : unheard.length ? ["warn", "No problem seen"] : ["good", "Healthy"];
+  const items = status.items === 1 && !status.partial ? "1 item" : counted(status, status.items, "items");
+  const age = performance.now() - status.at;
+  const summary = [items, plural(status.nodes.length, "node"), plural(status.shards.length, "shard"), `configuration ${status.configuration}`, age > PERIOD_MS && `asked ${duration(age)} ago`];
+  const lines = [
+    ...slow.slice(0, INCIDENTS_SHOWN).map(({ text, cause }) => `${text} ${cause}`),
+    ...status.problems,
+    ...(status.warnings ?? []),
+    ...(status.healthy && unheard.length ? [`The searches of ${plural(unheard.length, "node")} are not measured. A node reports them a few seconds after its start, and only while it and the control leader run release 0.7.0 or later.`] : []),
+  ];
+  const section = card(styled(style, title), summary.filter(Boolean).join(" · "), lines.length ? h("ul", {}, lines.map((line) => h("li", {}, line))) : null);
+  section.className = `verdict is-${style}`;
+  return section;
 }
 
-function health(status) {
-  const verdict = status.healthy ? styled("good", "Healthy") : styled("bad", "Not healthy");
-  const summary = `${counted(status, status.items, "items")} · ${status.nodes.length} nodes · ${status.shards.length} shards`;
-  const problems = [...status.problems, ...(status.warnings ?? [])].map((problem) => h("li", {}, problem));
-  return card(verdict, `${summary} · configuration ${status.configuration}`, problems.length ? h("ul", {}, problems) : null);
+function rangeBar(range, view) {
+  return h("div", { class: "bar", "data-key": "bar" },
+    h("div", { class: "choices" }, [...RANGES].map(([seconds, label]) => h("a", { href: view.linkTo({ range: seconds }), "aria-current": seconds === range }, label))),
+    view.chosenAt
+      ? h("span", { class: "warn" }, `The figures of searches, nodes and shards are those ${view.when}. `, h("a", { href: view.linkTo({ at: "" }) }, "Back to now"))
+      : styled("quiet", "Click a chart to see the nodes and shards at that moment."));
 }
 
-/** Infinite if a source's delay is unknown. */
-const behindMs = (group) => (group ? Math.max(group.behind_ms ?? Infinity, group.owed_ms) : 0);
-
-function freshness(status) {
-  const judged = (ms) => styled(ms > PROMISED_MS ? "bad" : ms > PROMISED_MS / 2 ? "warn" : "", ms === Infinity ? "unknown" : figure(status, ms, duration));
-  const rows = Object.entries(status.groups).map(([name, group]) => {
-    const samples = history.filter((old) => !old.partial).map((old) => [old.at - status.at, behindMs(old.groups[name])]);
-    const worst = Math.max(...history.map((old) => behindMs(old.groups[name])));
-    return [name, spark(samples), judged(behindMs(group)), judged(worst), figure(status, group.owed, count)];
-  });
-  const chart = "Last minute (log scale; dashes at 5 s)";
-  return card("Freshness", "the oldest change or lookup that search lacks",
-    status.partial ? styled("bad", "These figures leave out the shards that do not answer, or what a new leader cannot date.") : null,
-    table(["Source", chart, "Now", "Worst", "Owed"], rows, chart));
-}
-
-function spark(samples) {
-  const y = (ms) => 29 - (28 * Math.log1p(Math.min(ms, CHART_TOP_MS) / 10)) / Math.log1p(CHART_TOP_MS / 10);
-  const points = samples.map(([age, ms]) => `${100 + (100 * age) / CHART_SPAN_MS},${y(ms)}`).join(" ");
-  return h("svg", { class: "spark", viewBox: "0 0 100 30", preserveAspectRatio: "none", "aria-hidden": true },
-    h("line", { x1: 0, x2: 100, y1: y(PROMISED_MS), y2: y(PROMISED_MS) }),
-    h("polyline", { points }));
-}
-
-function stages(status, rates) {
-  const outcome = (name) => rates.of((at) => [at.node.outcomes[name]]);
-  const backlog = sum(status.shards.map((shard) => shard.head - shard.cut || 0));
-  const owed = sum(Object.values(status.groups).map((group) => group.owed));
-  const ofShards = (read) => (isBlind(status) ? "unknown" : rates.of((at) => at.shards.map(read)));
-  const ofKinds = (...kinds) => sourcesUnknown(status) ? "unknown" : rates.of((at) => at.sources.map((source) => (kinds.includes(source.kind) ? source.changes : 0)));
-  return card("Stages", "", table(["Stage", "Changes", "Held back"], [
-    ["HTTP, this gateway", rates.of((at) => Object.values(at.node.outcomes)), `${outcome("throttled")} throttled, ${outcome("unavailable")} unavailable`],
-    ["Connectors", ofKinds("postgres", "kafka"), deadLetters(status)],
-    ["Lookups, derivations", ofKinds("lookup", "derive"), counted(status, owed, "owed")],
-    ["Staged", ofShards((shard) => shard.head), counted(status, backlog, "waiting for search")],
-    ["Made searchable", ofShards((shard) => shard.cut), ""],
-  ]));
-}
-
-function sources(status, rates) {
-  if (sourcesUnknown(status)) {
-    return card("Sources", "", styled("bad", "Their state is unknown."));
-  }
-  const rows = status.sources.map((source, index) => [
-    source.name,
-    source.kind,
-    styled(source.state === "running" ? "good" : "warn", source.gaps.length ? `${source.state}, with a gap` : source.state),
-    rates.of((at) => [at.sources[index]?.changes]),
-    source.detail,
-  ]);
-  return rows.length ? card("Sources", "", table(["Name", "Kind", "State", "Changes", "Detail"], rows)) : null;
+function incidents(all, view, past) {
+  const line = ({ key, from, until, at, text, cause }) =>
+    h("li", { "data-key": `${key} ${from}` },
+      h("a", { href: view.linkTo({ at }) }, `${clock(from)} to ${until >= past.until_ms ? "now" : clock(until)}`),
+      h("span", {}, text, " ", styled("quiet", cause ?? "")));
+  return all.length
+    ? card("What happened", "each at its worst, the latest first",
+      h("ul", { class: "incidents" }, (view.showsAll("incidents") ? all : all.slice(0, INCIDENTS_SHOWN)).map(line)),
+      all.length > INCIDENTS_SHOWN ? view.more("incidents", all.length) : null)
+    : null;
 }

@@ -1,7 +1,7 @@
 // The search page: a form, the request that it stands for, and that request's reply.
 
 import { asCurl, call, parse } from "./api.js";
-import { card, count, go, h, link, styled, table } from "./dom.js";
+import { card, count, duration, go, h, link, styled, table } from "./dom.js";
 import { groupsTable } from "./records.js";
 
 const PAGE = 10;
@@ -26,7 +26,7 @@ export async function search(words, _, options) {
     content: [
       reply.lagging ? styled("warn", "Some shards lag, so these results may lack changes.") : null,
       reply.stale_sources ? styled("warn", `These results may lack changes of ${reply.stale_sources.join(", ")}.`) : null,
-      card(reply.total ? total : "No hits.", reply.hits.length ? `${count(offset + 1)} to ${count(offset + reply.hits.length)}` : "",
+      card(reply.total ? total : "No hits.", `${reply.hits.length ? `${count(offset + 1)} to ${count(offset + reply.hits.length)}, ` : ""}in ${duration(reply.took_ms)}`,
         !reply.total && LIKE_A_FILTER.test(words) ? styled("warn", "The first box takes only words. Put a filter in the box named Filter.") : null,
         h("details", { id: "curl" }, h("summary", {}, "This request as curl"), h("pre", {}, asCurl("v1/search", request)))),
       reply.facets ? h("div", { class: "facets" }, Object.entries(reply.facets).map(facet)) : null,
@@ -54,7 +54,7 @@ search.form = (words, options) => {
 
 const offsetOf = (options) => Number(options.offset ?? 0) || 0;
 
-/** JSON goes as it was typed, since parsing it would drop the first of two equal keys. */
+/** JSON goes as it was typed, so that the node judges what was meant. */
 function requestOf(words, options) {
   const offset = offsetOf(options);
   const read = (name, reader) => options[name]?.trim() && { [name]: reader(name, options[name].trim()) };
@@ -71,15 +71,34 @@ function requestOf(words, options) {
   return `{${Object.entries(members).map(([name, text]) => `"${name}":${text}`).join(",")}}`;
 }
 
-const namesOrJson = (name, text) => (/^[[{]/.test(text) ? json(name, text) : JSON.stringify(text.split(/[\s,]+/).filter(Boolean)));
+const namesOrJson = (name, text) => (/^[[{]/.test(text) ? json(name, text) : JSON.stringify(text.replace(/\s*:\s*/g, ":").split(/[\s,]+/).filter(Boolean)));
 
 function json(name, text) {
+  const [, label, example] = BOXES.find(([box]) => box === name);
+  const refusal = (message) => Object.assign(new Error(`${label} ${message}`), { code: "invalid" });
   try {
     parse(text);
-    return text;
   } catch (error) {
-    const [, label, example] = BOXES.find(([box]) => box === name);
-    throw Object.assign(new Error(`${label} is not valid JSON: ${error.message}. Write it like ${example}`), { code: "invalid" });
+    throw refusal(`is not valid JSON: ${error.message}. Write it like ${example}`);
+  }
+  const twice = repeatedKey(text);
+  if (twice) {
+    throw refusal(`has the duplicate key ${twice}. Name it once, with all that belongs to it${name === "filter" ? ', as in {"group.field": {"gte": 4, "lte": 6}}' : ""}.`);
+  }
+  return text;
+}
+
+/** The first key that one object of valid JSON has twice. */
+function repeatedKey(text) {
+  const objects = [];
+  for (const [token, string, colon] of text.matchAll(/("(?:[^"\\]|\\.)*")(\s*:)?|[{}]/g)) {
+    if (!string) {
+      token === "{" ? objects.push(new Set()) : objects.pop();
+    } else if (colon && objects.at(-1).has(string)) {
+      return string;
+    } else if (colon) {
+      objects.at(-1).add(string);
+    }
   }
 }
 

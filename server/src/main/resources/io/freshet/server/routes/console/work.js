@@ -1,9 +1,11 @@
 // Bulk jobs and dead letters, with the buttons that act on them.
 
 import { call } from "./api.js";
-import { card, count, h, link, styled, table } from "./dom.js";
+import { card, count, h, link, plural, styled, table } from "./dom.js";
 
-const SILENT_AFTER_MS = 60_000;
+
+/** A job reports far more often, also while it waits. */
+const SILENT_AFTER_MS = 15_000;
 const LETTERS_SHOWN = 50;
 
 /** The jobs' names, in the order in which they were first shown, so that no row moves under the pointer. */
@@ -19,13 +21,14 @@ export async function jobs(_, act) {
     job.group,
     [state(job), job.step ? h("div", { class: "quiet" }, job.step) : null],
     [h("progress", { value: job.progress }), timeLeft(job)],
+    new Date(job.updated_at).toLocaleString(),
     // An importer writes ahead of its last report.
     job.state === "done" ? count(job.rows) : `at least ${count(job.rows)}`,
     Object.entries(job.outcomes).map(([outcome, rows]) => `${count(rows)} ${outcome}`).join(", "),
     [job.input, job.error ? h("div", { class: "bad" }, job.error) : null],
     job.state === "running" ? cancelButton(job, act) : "",
   ]);
-  const list = table(["Job", "Group", "State", "Progress", "Rows", "Outcomes", "Input", ""], rows, "Input");
+  const list = table(["Job", "Group", "State", "Progress", "Last report", "Rows", "Outcomes", "Input", ""], rows, "Input");
   return { content: [card("Bulk jobs", "", rows.length ? list : styled("quiet", "None yet. Start one with freshet import."))], refreshMs: 2000 };
 }
 
@@ -37,14 +40,14 @@ function cancelButton(job, act) {
   return h("button", { "aria-label": `Cancel ${job.name}`, click: () => confirm(question) && cancel() }, "Cancel");
 }
 
-function timeLeft({ seconds_left: seconds }) {
-  return seconds ? h("div", { class: "quiet" }, seconds < 100 ? `${seconds} s left` : `${Math.ceil(seconds / 60)} min left`) : null;
+const isSilent = (job) => job.state === "running" && Date.now() - Date.parse(job.updated_at) > SILENT_AFTER_MS;
+
+function timeLeft(job) {
+  const seconds = job.seconds_left;
+  return seconds && !isSilent(job) ? h("div", { class: "quiet" }, seconds < 100 ? `${seconds} s left` : `${Math.ceil(seconds / 60)} min left`) : null;
 }
 
-function state(job) {
-  const silent = job.state === "running" && Date.now() - Date.parse(job.updated_at) > SILENT_AFTER_MS;
-  return silent ? styled("warn", `silent since ${new Date(job.updated_at).toLocaleString()}`) : job.state;
-}
+const state = (job) => (isSilent(job) ? styled("warn", "silent") : job.state);
 
 /** What each source's last replay did. */
 const replays = new Map();
@@ -74,7 +77,7 @@ async function lettersOf(source, act, after) {
     [h("div", {}, letter.reason), h("code", { class: "quiet" }, letter.event)],
     replay("Replay", `?position=${encodeURIComponent(letter.position)}`),
   ]);
-  return card(source.name, `${count(source.dead_letters)} dead letters; one that still cannot be used stays here`,
+  return card(source.name, `${plural(source.dead_letters, "dead letter")}; one that still cannot be used stays here`,
     h("div", { role: "status" }, replays.get(source.name)),
     table(["Position", "Item", "Reason and event", ""], rows, "Reason and event"),
     h("nav", { "aria-label": "Pages" },
