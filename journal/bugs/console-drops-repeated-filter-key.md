@@ -19,7 +19,7 @@ It sends the text as it was typed, so the API refuses it.
 
 ## The test
 
-`ConsoleTest.filterThatNamesAFieldTwiceIsRefusedAsTheApiRefusesIt`, in a browser.
+`ConsoleTest.filterThatNamesAFieldTwiceIsRefusedWithAdvice`, in a browser.
 
 ## The cost
 

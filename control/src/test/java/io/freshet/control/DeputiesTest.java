@@ -70,6 +70,26 @@ class DeputiesTest {
   }
 
   @Test
+  void everyNodesSampleReachesTheLeaderOnItsHeartbeats() {
+    start(1, 80);
+    Map<String, String> heard = new HashMap<>();
+    cluster
+        .control(cluster.controlLeader())
+        .samples()
+        .deliverTo((node, sample) -> heard.put(node, sample.toStringUtf8()));
+    for (String name : cluster.running()) {
+      cluster.control(name).samples().send(name, ByteString.copyFromUtf8(name));
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(deputies).isNotEmpty();
+    assertThat(heard).hasSize(80).allSatisfy((node, sample) -> assertThat(sample).isEqualTo(node));
+
+    heard.clear();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(heard).as("a sample that has arrived is not sent again").isEmpty();
+  }
+
+  @Test
   void noNodeMeetsTheWholeFleetAndNoneKeepsTalkingToMuchOfIt() {
     start(1, 400);
     assertThat(mostPeers()).as("a seed meets its third").isLessThan(220);

@@ -51,6 +51,18 @@ class HealingTest {
   }
 
   @Test
+  void aNewControlLeaderNamesTheNodeThatItMissesAndNoCopyOfAnother() {
+    TestCluster cluster = TestCluster.of(1, 3);
+    cluster.writeToEachShard();
+    String lost = cluster.controlLeader();
+    cluster.world.node(lost).crash();
+
+    assertThat(cluster.world.await(cluster.any().admin().missingCopies()))
+        .contains("the control leader has not heard from node " + lost)
+        .noneMatch(line -> line.startsWith("shard"));
+  }
+
+  @Test
   void aNodeThatReturnsTooLateDropsItsOldReplicasAndGetsItsShare() {
     TestCluster cluster = TestCluster.of(2, 6);
     cluster.world.node("n4").crash();

@@ -49,6 +49,7 @@ final class Browser implements AutoCloseable {
     driver =
         new ChromeDriver(
             new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build(), options);
+    driver.manage().timeouts().scriptTimeout(PATIENCE);
   }
 
   static Browser openOrSkip() {

@@ -129,12 +129,34 @@ class ConsoleTest {
   }
 
   @Test
-  void filterThatNamesAFieldTwiceIsRefusedAsTheApiRefusesIt() {
+  void filterThatNamesAFieldTwiceIsRefusedWithAdvice() {
     open("search", DESK);
     browser.type(
         "[name=filter]", "{\"quality.score\": {\"gte\": 4}, \"quality.score\": {\"lte\": 6}}\n");
-    browser.await("uplicate");
+    browser.await("duplicate key \"quality.score\". Name it once");
     assertThat(browser.texts("h2 a")).isEmpty();
+  }
+
+  @Test
+  void sortMayHaveASpaceAfterItsColon() {
+    open("search/bagel", DESK);
+    browser.type("[name=sort]", "quality.score: desc\n");
+    browser.until("the best first", () -> browser.texts("h2 a").indexOf("b23") == 1);
+  }
+
+  @Test
+  void idWithAPastedSpaceLeadsToTheItem() {
+    open("item/b1%20", DESK);
+    browser.await("begins or ends with a space");
+    browser.click("main p a");
+    browser.await("visible in search");
+  }
+
+  @Test
+  void longValueIsNotCutInsideAnEmoji() {
+    node.write(put("long", "moderation", 1, "{'state':'taken_down'}"), put("long", "catalog", 1, "{'title':'" + "a".repeat(239) + "🥯 more'}"));
+    open("item/long", DESK);
+    browser.await("a…");
   }
 
   @Test
@@ -165,8 +187,13 @@ class ConsoleTest {
             """
             const script = document.querySelector("script[type=module]").src;
             const { clusterMap } = await import(new URL("map.js", script));
-            const status = await (await fetch("v1/status")).json();
-            status.problems = [`the disk of ${status.nodes[0].id} is full`, "shard 0 lacks a copy"];
+            const ids = ["a:7500", "b:7500"];
+            const status = {
+              problems: ["the disk of a:7500 is full", "shard 0 lacks a copy"],
+              control: {leader: ids[0]},
+              nodes: ids.map((id) => ({id, alive: true, roles: []})),
+              shards: ids.map((leader, shard) => ({shard, leader, head: 1, cut: 1, items: 1, staging: ids, search: ids})),
+            };
             return [...clusterMap(status).querySelectorAll(".warn")].length;
             """);
     assertThat(styles).isEqualTo(2L);
@@ -183,8 +210,8 @@ class ConsoleTest {
   @ParameterizedTest
   @ValueSource(ints = {PHONE, DESK})
   void clickAndFocusOnTheMapOutlastARefresh(int width) throws IOException {
-    open("overview", width);
-    browser.await("Choose a cell");
+    open("item", width);
+    showSteadyOverview();
     browser.run("document.querySelector('.cells button').scrollIntoView()");
     Object scrolled = browser.run("return scrollY");
     browser.clickSlowly(".cells button", this::awaitRefresh);
@@ -230,6 +257,9 @@ class ConsoleTest {
     node.write("{'id':'gone','delete':true,'version':77}");
     browser.click("main button");
     browser.await("deleted at version 77");
+    assertThat(node.get("/v1/explain/gone").json().at("/groups/moderation").has("changed_at"))
+        .as("the delete's time is not that of this group's write")
+        .isFalse();
   }
 
   @Test
@@ -258,12 +288,29 @@ class ConsoleTest {
     }
   }
 
-  private void awaitRefresh() {
+  /**
+   * On a busy machine problems come and go, which moves the map. So the page gets one healthy status
+   * again and again, in which only the number of the configuration changes.
+   */
+  private void showSteadyOverview() {
     browser.run(
         """
-        await new Promise(changed => new MutationObserver(changed)
-            .observe(document.querySelector("main"), {subtree: true, childList: true, attributes: true}));
+        let status;
+        do {
+          status = await (await fetch("v1/status")).json();
+        } while (!status.healthy);
+        const history = await (await fetch("v1/status/history")).json();
+        window.configuration = 1000;
+        window.fetch = async (path) =>
+          Response.json(path.includes("history") ? {...history, points: [], recent: undefined} : {...status, configuration});
+        location.hash = "overview";
         """);
+    browser.await("Choose a cell");
+    awaitRefresh(); // Rates appear with the second status.
+  }
+
+  private void awaitRefresh() {
+    browser.await("configuration " + browser.run("return ++window.configuration"));
   }
 
   private void assertFits(String page, int width) throws IOException {

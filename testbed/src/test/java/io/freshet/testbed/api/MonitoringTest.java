@@ -146,15 +146,16 @@ class MonitoringTest {
 
   @Test
   void figuresThatNoShardGivesAreUnknown() {
-    open("overview");
-    browser.await("Stages");
+    open("item");
     browser.run(
         """
         const status = await (await fetch("v1/status")).json();
         Object.assign(status, {partial: true, items: 0, sources: [], problems: ["the state of the sources cannot be read"]});
         status.shards = status.shards.map(({shard, staging, search}) => ({shard, staging, search}));
         Object.values(status.groups).forEach(group => Object.assign(group, {unserved_ms: 0, owed: 0, owed_ms: 0}));
-        window.fetch = async () => new Response(JSON.stringify(status));
+        const history = {from_ms: 0, until_ms: 2000, step_ms: 2000, points: []};
+        window.fetch = async (path) => Response.json(path.includes("history") ? history : status);
+        location.hash = "overview";
         """);
     browser.await("These figures leave out");
     assertThat(browser.texts("main h2, main td"))
@@ -170,6 +171,9 @@ class MonitoringTest {
     browser.await("expected a number, but found 'high'");
     assertThat(node.command("dead-letters", "list", "scores").out()).contains("spoilt");
     assertThat(node.get("/v1/sources/scores/dead-letters").status()).isEqualTo(200);
+    browser.click("main td a");
+    browser.await("has a dead letter for it");
+    browser.visit(cluster.url(0) + "/#letters");
     browser.click("main td button");
     browser.await("0 replayed, 1 remaining");
 

@@ -6,6 +6,7 @@ export const PROMISED_MS = 5000;
 
 const WIDTH = 100;
 const HEIGHT = 100;
+const FEWEST_SLOTS = 30;
 
 /** From 1 ms to 100 s. */
 export const TIMES = {
@@ -20,8 +21,9 @@ export function rates(highest) {
   return { share: (rate) => rate / top, labels: [top, top / 2, 0].map(count), text: (rate) => `${count(rate)}/s` };
 }
 
-/** One place for each step of a history, with its `point` if anything was recorded. */
-export function slotsOf({ from_ms: from, until_ms: until, step_ms: step, points }) {
+/** One place for each step of a history, with its `point` if anything was recorded. A young one is drawn wider. */
+export function slotsOf({ from_ms: asked, until_ms: until, step_ms: step, points }) {
+  const from = Math.max(asked, Math.min(points[0]?.at_ms ?? asked, step * (Math.floor(until / step) - FEWEST_SLOTS)));
   const byTime = new Map(points.map((point) => [point.at_ms, point]));
   return Array.from({ length: Math.ceil((until - from) / step) }, (_, n) => ({ at: from + n * step, step, point: byTime.get(from + n * step) }));
 }

@@ -6,6 +6,7 @@ import { count, duration, percent } from "./dom.js";
 export const SLOW_SEARCH_MS = 1000;
 export const STALLED_SHARE = 0.25;
 export const TAKEN_SHARE = 0.4;
+const FROZEN_SHARE = 0.9;
 const NOTICED_MS = 100;
 const UNANSWERED_SHARE = 0.01;
 const BUSY_SHARE = 0.85;
@@ -14,6 +15,9 @@ const LEAST_FLOOD = 20;
 
 /** Findings of one kind that are closer than this are one incident. */
 const JOINED_WITHIN_MS = 10_000;
+
+/** Any busy node is slow for a moment, so it is named only after this long. */
+const LASTING_MS = 6000;
 
 const median = (numbers) => numbers.filter((number) => number !== undefined).sort((a, b) => a - b).find((_, index, all) => index === (all.length - 1) >> 1);
 
@@ -68,7 +72,11 @@ function* findings(point, usual, fillers) {
   for (const node of point.nodes.filter((each) => whySlow(each, point.nodes))) {
     yield { key: `node ${node.id}`, headline: "A node is slow", size: node.stalled * 1000 + (node.calls.mean_ms ?? 0),
       text: `Node ${node.id} was slow: ${whySlow(node, point.nodes)}.`,
-      cause: node.taken >= TAKEN_SHARE ? `Its host or other programs took ${percent(node.taken)} of its cores.` : "" };
+      mustLast: node.stalled < FROZEN_SHARE,
+      cause: [
+        node.stalled >= STALLED_SHARE && "Searches that were sent to it waited meanwhile, which their measured times may leave out.",
+        node.taken >= TAKEN_SHARE && `Its host or other programs took ${percent(node.taken)} of its cores.`,
+      ].filter(Boolean).join(" ") };
   }
   yield* point.down.map((node) => ({ key: `down ${node}`, size: 0, text: `Node ${node} was down.` }));
   const said = (name) => {
@@ -103,13 +111,13 @@ export function incidentsIn(slots, usual, fillers) {
     for (const finding of found) {
       let incident = open.get(finding.key);
       if (!incident || at - incident.until > JOINED_WITHIN_MS) {
-        incident = { from: at, size: -1 };
+        incident = { from: at, size: -1, foundMs: 0 };
         open.set(finding.key, incident);
         all.push(incident);
       }
       const cause = (finding.size > incident.size && finding.cause) || incident.cause || finding.cause;
-      Object.assign(incident, finding.size > incident.size && { ...finding, at }, { cause, until: at + step });
+      Object.assign(incident, finding.size > incident.size && { ...finding, at }, { cause, until: at + step, foundMs: incident.foundMs + step });
     }
   }
-  return all.sort((a, b) => b.until - a.until || a.from - b.from);
+  return all.filter(({ mustLast, foundMs }) => !mustLast || foundMs >= LASTING_MS).sort((a, b) => b.until - a.until || a.from - b.from);
 }

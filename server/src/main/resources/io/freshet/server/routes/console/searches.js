@@ -20,7 +20,7 @@ export function tiles({ slots, point, chosenAt, choose }) {
   const isWhole = (each) => !each.has_hole && !each.silent.length;
   const ofSearches = (name, style, read) => ({ name, style, read: (each) => read(each.searches) });
   const tile = (title, figure, note, drawing) =>
-    card(title, "", h("p", { class: "figure" }, point ? [figure(), styled("quiet", note())] : styled("quiet", "not measured")), chart(slots, drawing, chosenAt, choose));
+    card(title, "", h("p", { class: "figure" }, point ? [h("span", {}, figure()), styled("quiet", note())] : styled("quiet", "not measured")), chart(slots, drawing, chosenAt, choose));
   const { searches } = point ?? {};
   const freshness = delays(worstDelay);
   const delay = point && freshness.lines[0].read(point);
