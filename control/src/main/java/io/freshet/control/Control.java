@@ -1,6 +1,5 @@
 package io.freshet.control;
 
-import io.freshet.control.node.SampleRelay;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -17,6 +16,7 @@ import io.freshet.control.node.AdminClient;
 import io.freshet.control.node.CollectionLayout;
 import io.freshet.control.node.CopyReports;
 import io.freshet.control.node.PrefixedMetadata;
+import io.freshet.control.node.SampleRelay;
 import io.freshet.control.node.ShardHost;
 import io.freshet.control.node.WatermarkExchange;
 import io.freshet.control.recovery.Recovery;

@@ -1,7 +1,5 @@
 package io.freshet.control;
 
-import io.freshet.control.wire.Lags;
-import io.freshet.control.wire.Request;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -22,7 +20,9 @@ import io.freshet.control.recovery.Holdings;
 import io.freshet.control.recovery.Promises;
 import io.freshet.control.recovery.Recovery;
 import io.freshet.control.wire.Epoch;
+import io.freshet.control.wire.Lags;
 import io.freshet.control.wire.NodeReport;
+import io.freshet.control.wire.Request;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;

@@ -1,6 +1,5 @@
 package io.freshet.server;
 
-import io.freshet.server.history.History;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.luben.zstd.util.Native;
@@ -21,6 +20,7 @@ import io.freshet.runtime.system.MachineShare;
 import io.freshet.runtime.system.RuntimeSettings;
 import io.freshet.runtime.system.SystemRuntime;
 import io.freshet.search.index.ShardIndexes;
+import io.freshet.server.history.History;
 import io.freshet.server.http.Door;
 import io.freshet.server.http.HttpListener;
 import io.freshet.server.http.Route;

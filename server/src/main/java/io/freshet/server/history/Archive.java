@@ -49,7 +49,8 @@ final class Archive {
     if (byTime.size() > MOST_FRAMES) {
       // A leader whose clock was far ahead has left frames that will never be the oldest.
       boolean isAhead = byTime.lastKey() - nowMillis > nowMillis - byTime.firstKey();
-      byArrival.remove((isAhead ? byTime.pollLastEntry() : byTime.pollFirstEntry()).getValue().arrival);
+      byArrival.remove(
+          (isAhead ? byTime.pollLastEntry() : byTime.pollFirstEntry()).getValue().arrival);
     }
   }
 

@@ -93,7 +93,8 @@ final class Frames {
     all.entrySet().stream()
         .map(entry ->
             new Sized<>(entry.getKey(), entry.getValue(), size.applyAsDouble(entry.getValue())))
-        .sorted(Comparator.comparingDouble((Sized<K, V> one) -> -one.size).thenComparing(Sized::key))
+        .sorted(
+            Comparator.comparingDouble((Sized<K, V> one) -> -one.size).thenComparing(Sized::key))
         .limit(most)
         .forEach(one -> result.put(one.key, one.value));
     return result;
@@ -108,5 +109,4 @@ final class Frames {
   private static List<String> some(List<String> a, List<String> b) {
     return Stream.concat(a.stream(), b.stream()).distinct().limit(NAMED).toList();
   }
-
 }

@@ -79,8 +79,12 @@ public final class History {
     archive = new Archive(run);
     worker = env.workers().serial("history");
     relay.deliverTo(this::heard);
-    env.rpc().serve(READ, (_, request) -> CompletableFuture.supplyAsync(() -> read(request), worker));
-    env.rpc().serve(COPY, (_, cursor) -> CompletableFuture.supplyAsync(() -> archive.after(cursor), worker));
+    env.rpc()
+        .serve(READ, (_, request) -> CompletableFuture.supplyAsync(() -> read(request), worker));
+    env.rpc()
+        .serve(
+            COPY,
+            (_, cursor) -> CompletableFuture.supplyAsync(() -> archive.after(cursor), worker));
     env.loop().repeat(PERIOD, this::sample);
     awaitEndOfPeriod();
   }

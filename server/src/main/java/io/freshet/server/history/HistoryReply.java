@@ -44,7 +44,8 @@ record HistoryReply(
 
   record Calls(double rate, @Nullable Double meanMs) {}
 
-  record Node(String id, Searches searches, Calls calls, double busy, double taken, double stalled) {}
+  record Node(
+      String id, Searches searches, Calls calls, double busy, double taken, double stalled) {}
 
   record Shard(int shard, long unservedMs) {}
 
@@ -57,7 +58,8 @@ record HistoryReply(
     List<Point> points =
         read.getPointsList().stream()
             .map(frame -> {
-              long span = Math.min(read.getStepMillis(), read.getUntilMillis() - frame.getAtMillis());
+              long span =
+                  Math.min(read.getStepMillis(), read.getUntilMillis() - frame.getAtMillis());
               boolean hasHole = frame.getPeriods() < span / PERIOD.toMillis();
               return point(frame, hasHole, collection, reached);
             })
@@ -67,7 +69,9 @@ record HistoryReply(
         read.getUntilMillis(),
         read.getStepMillis(),
         points,
-        read.getRecent().getPeriods() > 0 ? point(read.getRecent(), false, collection, reached) : null);
+        read.getRecent().getPeriods() > 0
+            ? point(read.getRecent(), false, collection, reached)
+            : null);
   }
 
   private static Point point(
@@ -98,7 +102,8 @@ record HistoryReply(
         own.getOwedMap(),
         own.getSourcesMap(),
         Maps.transformValues(
-            own.getTroublesMap(), one -> new Trouble(one.getNode(), one.getState(), one.getDetail())),
+            own.getTroublesMap(),
+            one -> new Trouble(one.getNode(), one.getState(), one.getDetail())),
         collections);
   }
 

@@ -62,7 +62,9 @@ public final class HistoryRoutes {
         leader == null ? completedFuture(Optional.empty()) : ask(leader, request);
     return fromLeader
         .thenCompose(reply ->
-            reply.map(CompletableFuture::completedFuture).orElseGet(() -> askOthers(control, request)))
+            reply
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> askOthers(control, request)))
         .thenApplyAsync(
             reply -> Reply.value(HistoryReply.of(reply, request.getCollection(), reached)),
             call.eventLoop());

@@ -17,8 +17,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Makes a frame of the nodes' samples. Nodes take them at their own times, so a period may bring two
- * of one node, which are joined, or none, and then the last one stands in for one more period.
+ * Makes a frame of the nodes' samples. Nodes take them at their own times, so a period may bring
+ * two of one node, which are joined, or none, and then the last one stands in for one more period.
  */
 final class Recorder {
   private static final long STANDS_NANOS = PERIOD.multipliedBy(2).toNanos();
@@ -98,7 +98,8 @@ final class Recorder {
   private static CollectionFigures figures(List<CollectionFigures> ofNodes, Staleness staleness) {
     CollectionFigures.Builder all = joined(ofNodes).toBuilder();
     all.setLoad(together(ofNodes.stream().map(CollectionFigures::getLoad).toList()));
-    all.setPartial(!IntStream.range(0, staleness.map().shards().size()).allMatch(all::containsShards));
+    all.setPartial(
+        !IntStream.range(0, staleness.map().shards().size()).allMatch(all::containsShards));
     Configuration configuration = staleness.map().configuration();
     if (configuration == null) {
       return all.build();

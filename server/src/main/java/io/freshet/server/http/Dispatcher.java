@@ -249,9 +249,7 @@ final class Dispatcher {
     return Timer.builder(SearchTimers.REQUESTS)
         .description("Time from a request's first line to its reply")
         .tags("route", route.method() + " " + route.path(), "status", Integer.toString(status))
-        .serviceLevelObjectives(
-            bounds.stream().map(Duration::ofMillis)
-                .toArray(Duration[]::new))
+        .serviceLevelObjectives(bounds.stream().map(Duration::ofMillis).toArray(Duration[]::new))
         .register(meters);
   }
 }

@@ -63,7 +63,11 @@ class HistoryTest {
     for (int round = 0; round < 500; round++) {
       double scale = Math.pow(10, 0.5 + 2.5 * random.nextDouble());
       double[] times =
-          random.doubles(1 + random.nextInt(300)).map(x -> scale * (1 + 4 * x * x)).sorted().toArray();
+          random
+              .doubles(1 + random.nextInt(300))
+              .map(x -> scale * (1 + 4 * x * x))
+              .sorted()
+              .toArray();
       for (double share : new double[] {0.5, 0.99}) {
         double truth = times[(int) Math.ceil(share * times.length) - 1];
         assertThat(Loads.percentileMillis(searches(PERIOD, times), share))
@@ -118,7 +122,8 @@ class HistoryTest {
 
     assertThat(read(archive, 60, outage + 30_000).points())
         .hasSize(25)
-        .noneMatch(point -> point.hasHole() || (point.atMs() >= outage && point.atMs() < outage + 10_000));
+        .noneMatch(
+            point -> point.hasHole() || (point.atMs() >= outage && point.atMs() < outage + 10_000));
     HistoryReply hour = read(archive, 3600, NOON + 3_600_000);
     assertThat(hour.points()).hasSize(150).allMatch(point -> point.searches().answered() == 0.5);
     assertThat(hour.points().stream().filter(HistoryReply.Point::hasHole))
@@ -150,6 +155,8 @@ class HistoryTest {
     assertThat(frames).isBetween(1800, 1900);
     assertThat(first.after(cursor).getFramesMap()).isEmpty();
     assertThat(read(second, 3600, end)).isEqualTo(read(first, 3600, end));
-    assertThat(read(second, 3600, end).points()).hasSize(150).noneMatch(HistoryReply.Point::hasHole);
+    assertThat(read(second, 3600, end).points())
+        .hasSize(150)
+        .noneMatch(HistoryReply.Point::hasHole);
   }
 }

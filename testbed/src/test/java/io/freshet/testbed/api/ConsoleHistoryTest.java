@@ -91,7 +91,10 @@ class ConsoleHistoryTest {
       return points(0).stream().anyMatch(ConsoleHistoryTest::hasSearchesOfAllNodes);
     });
     JsonNode recorded =
-        points(0).stream().filter(ConsoleHistoryTest::hasSearchesOfAllNodes).findFirst().orElseThrow();
+        points(0).stream()
+            .filter(ConsoleHistoryTest::hasSearchesOfAllNodes)
+            .findFirst()
+            .orElseThrow();
     long at = recorded.path("at_ms").asLong();
     await(() -> points(0).stream().anyMatch(point -> point.path("at_ms").asLong() > at + 6000));
     JsonNode status =
@@ -128,7 +131,10 @@ class ConsoleHistoryTest {
   private static boolean hasSearchesOfAllNodes(JsonNode point) {
     return point.path("nodes").size() == 3
         && !point.path("partial").asBoolean()
-        && point.path("nodes").valueStream().allMatch(node -> node.at("/searches/median_ms").isNumber());
+        && point
+            .path("nodes")
+            .valueStream()
+            .allMatch(node -> node.at("/searches/median_ms").isNumber());
   }
 
   @Test
@@ -146,7 +152,8 @@ class ConsoleHistoryTest {
     cluster.awaitServing();
     await(() ->
         points(0).stream()
-            .anyMatch(point -> point.path("at_ms").asLong() > during && !point.path("partial").asBoolean()));
+            .anyMatch(point ->
+                point.path("at_ms").asLong() > during && !point.path("partial").asBoolean()));
 
     assertThat(points(0))
         .filteredOn(point -> point.path("at_ms").asLong() >= during - 4000)
@@ -165,7 +172,9 @@ class ConsoleHistoryTest {
     assertThat(browser.texts(".verdict h2").getFirst()).startsWith("Healthy");
     assertThat(browser.texts(".incidents li")).isEmpty();
     assertThat((Long) browser.run("return document.body.scrollHeight")).isLessThan(2000);
-    assertThat(browser.run("return [...document.querySelectorAll('section')].some(card => card.scrollWidth > card.clientWidth)"))
+    assertThat(
+            browser.run(
+                "return [...document.querySelectorAll('section')].some(card => card.scrollWidth > card.clientWidth)"))
         .isEqualTo(false);
     Files.write(Path.of("target", "console-fleet.png"), browser.screenshot());
   }

@@ -154,7 +154,9 @@ class ConsoleTest {
 
   @Test
   void longValueIsNotCutInsideAnEmoji() {
-    node.write(put("long", "moderation", 1, "{'state':'taken_down'}"), put("long", "catalog", 1, "{'title':'" + "a".repeat(239) + "🥯 more'}"));
+    node.write(
+        put("long", "moderation", 1, "{'state':'taken_down'}"),
+        put("long", "catalog", 1, "{'title':'" + "a".repeat(239) + "🥯 more'}"));
     open("item/long", DESK);
     browser.await("a…");
   }
@@ -289,8 +291,8 @@ class ConsoleTest {
   }
 
   /**
-   * On a busy machine problems come and go, which moves the map. So the page gets one healthy status
-   * again and again, in which only the number of the configuration changes.
+   * On a busy machine problems come and go, which moves the map. So the page gets one healthy
+   * status again and again, in which only the number of the configuration changes.
    */
   private void showSteadyOverview() {
     browser.run(

@@ -132,7 +132,8 @@ record ClusterStatus(
    *     unknown
    * @param sources the connectors that fill it
    */
-  record Freshness(long unservedMs, long owed, long owedMs, @Nullable Long behindMs, List<String> sources) {
+  record Freshness(
+      long unservedMs, long owed, long owedMs, @Nullable Long behindMs, List<String> sources) {
     Freshness after(@Nullable Long sourceLagMs, List<String> names) {
       return new Freshness(
           unservedMs, owed, owedMs, sourceLagMs == null ? null : unservedMs + sourceLagMs, names);
@@ -184,7 +185,9 @@ record ClusterStatus(
               groups.put(
                   group.name(),
                   freshness(group.id(), answered)
-                      .after(staleness.sourceLagMillis(group), List.copyOf(configuration.sourcesOf(group)))));
+                      .after(
+                          staleness.sourceLagMillis(group),
+                          List.copyOf(configuration.sourcesOf(group)))));
     }
     List<Shard> shards =
         map.shards().stream()

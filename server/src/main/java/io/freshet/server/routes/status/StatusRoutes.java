@@ -1,6 +1,5 @@
 package io.freshet.server.routes.status;
 
-import io.freshet.server.history.HistoryRoutes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Streams;
@@ -9,6 +8,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.control.CollectionId;
 import io.freshet.control.ControlStatus;
 import io.freshet.runtime.Futures;
+import io.freshet.server.history.HistoryRoutes;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.Reply;
 import io.freshet.server.http.Route;

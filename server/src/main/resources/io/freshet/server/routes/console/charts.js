@@ -1,4 +1,4 @@
-// Draws a history. What was not measured is shaded, and no line crosses it.
+// Draws a history. Time that was not wholly measured is shaded, and no line joins across a gap.
 
 import { clock, count, duration, h, styled } from "./dom.js";
 

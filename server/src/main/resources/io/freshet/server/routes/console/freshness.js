@@ -39,7 +39,7 @@ function past(slots, read, now) {
   return { chart: spark(slots, drawing), worst, cell: delay({ partial }, worst) };
 }
 
-const latestFirst = (rows) => rows.sort((a, b) => (b.now > PROMISED_MS) - (a.now > PROMISED_MS) || Math.floor(b.worst / 2500) - Math.floor(a.worst / 2500)).map((row) => row.cells);
+const worstFirst = (rows) => rows.sort((a, b) => (b.now > PROMISED_MS) - (a.now > PROMISED_MS) || Math.floor(b.worst / 2500) - Math.floor(a.worst / 2500)).map((row) => row.cells);
 
 function sourceLink(name) {
   const click = (event) => {
@@ -60,9 +60,9 @@ export function groups(status, { slots }) {
     const fillers = [...(group.sources ?? []), ...(resolvers.has(name) ? [name] : [])].flatMap((source) => [", ", sourceLink(source)]).slice(1);
     return { now, worst, cells: [name, fillers.length ? fillers : styled("quiet", "the API"), chart, delay(status, now), cell, figure(status, group.owed, count)] };
   });
-  return card("Freshness", "the oldest change or lookup that search lacks, the latest group first",
+  return card("Freshness", "the oldest change or lookup that search lacks, the furthest behind first",
     status.partial ? styled("bad", "These figures leave out the shards that do not answer, or what a new leader cannot date.") : null,
-    table(["Group", "Filled by", CHART, "Now", "Worst", "Owed"], latestFirst(rows), CHART));
+    table(["Group", "Filled by", CHART, "Now", "Worst", "Owed"], worstFirst(rows), CHART));
 }
 
 export function sources(status, rates, { slots, point, chosenAt, when }) {
@@ -87,7 +87,7 @@ export function sources(status, rates, { slots, point, chosenAt, when }) {
         then ? h("div", { class: "warn" }, `${then.state} on ${then.node} ${when}${then.detail && `: ${then.detail}`}`) : null],
     ] };
   });
-  return rows.length ? card("Sources", "the latest first", table(["Name", "Kind", "Node", CHART, "Now", "Worst", "Changes", "State"], latestFirst(rows))) : null;
+  return rows.length ? card("Sources", "the furthest behind first", table(["Name", "Kind", "Node", CHART, "Now", "Worst", "Changes", "State"], worstFirst(rows))) : null;
 }
 
 function deadLetters(status) {
