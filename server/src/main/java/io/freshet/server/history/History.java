@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -90,7 +89,7 @@ public final class History {
   }
 
   private void sample() {
-    Map<Backend, Collection<Integer>> led = new IdentityHashMap<>();
+    Map<Backend, Collection<Integer>> led = new HashMap<>();
     backends.all().forEach(backend -> led.put(backend, ledShards.apply(backend)));
     Futures.guard(
         env.loop(),
