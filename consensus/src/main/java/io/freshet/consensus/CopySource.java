@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
 import io.freshet.consensus.wire.PageRequest;
@@ -31,7 +30,7 @@ final class CopySource {
 
   private static final int IDLE_TICKS = 300;
 
-  private record View(Checkpoint checkpoint, KeyValueStore.Snapshot snapshot) {}
+  private record View(Checkpoint checkpoint, StoreImage image) {}
 
   /** A page, and the key from which the next one starts. */
   private record Read(Page page, ByteString next) {}
@@ -56,13 +55,13 @@ final class CopySource {
 
   private final Loop loop;
   private final DiskWorker worker;
-  private final long pageBytes;
+  private final Limits limits;
   private final Map<Reader, Session> sessions = new LinkedHashMap<>();
 
   CopySource(Loop loop, Stores stores, Limits limits) {
     this.loop = loop;
     this.worker = stores.worker();
-    this.pageBytes = limits.segmentBytes() / 16;
+    this.limits = limits;
   }
 
   /** Serves one page. Any page may be asked for again until the session ends. */
@@ -90,7 +89,7 @@ final class CopySource {
               request.getCopy(),
               replica
                   .writeBack()
-                  .thenCompose(at -> worker.call(() -> new View(at, data.snapshot()))));
+                  .thenCompose(at -> worker.call(() -> new View(at, imageOf(data, request)))));
       sessions.put(reader, session);
     }
     Session current = session;
@@ -113,11 +112,17 @@ final class CopySource {
     });
   }
 
+  private StoreImage imageOf(KeyValueStore data, PageRequest request) {
+    return request.getAsFiles()
+        ? new StoreImage.OfFiles(data.files(), limits.pageOfFilesBytes())
+        : new StoreImage.OfKeys(data.snapshot(), limits.pageBytes());
+  }
+
   /** The worker closes a session's snapshot only after the reads that were begun before its end. */
   private CompletableFuture<Read> readIfOpen(
       Reader reader, Session session, View view, ByteString from) {
     return session.equals(sessions.get(reader))
-        ? worker.call(() -> read(view, from.toByteArray()))
+        ? worker.call(() -> read(view, from))
         : failedFuture(new UnavailableException("the copy has ended"));
   }
 
@@ -126,26 +131,17 @@ final class CopySource {
     return key.concat(ByteString.copyFrom(new byte[1]));
   }
 
-  private Read read(View view, byte[] from) {
+  private static Read read(View view, ByteString from) {
     Pairs.Builder pairs = Pairs.newBuilder();
-    long[] bytes = {0};
-    view.snapshot()
-        .scan(
-            from,
-            null,
-            (key, value) -> {
-              pairs.addKeys(UnsafeByteOperations.unsafeWrap(key));
-              pairs.addValues(UnsafeByteOperations.unsafeWrap(value));
-              bytes[0] += key.length + value.length;
-              return bytes[0] < pageBytes;
-            });
+    boolean hasMore = view.image().read(from, pairs);
     ByteString encoded = pairs.build().toByteString();
     Page page =
         Page.newBuilder()
             .setCheckpoint(view.checkpoint())
             .setPairs(encoded)
             .setChecksum(checksum(encoded))
-            .setLast(bytes[0] < pageBytes)
+            .setLast(!hasMore)
+.setOfFiles(view.image() instanceof StoreImage.OfFiles)
             .build();
     return new Read(
         page, page.getLast() ? ByteString.EMPTY : justAfter(pairs.getKeysList().getLast()));
@@ -178,7 +174,7 @@ final class CopySource {
     CompletableFuture<Void> done = new CompletableFuture<>();
     Outcomes.handle(
         loop,
-        session.view.thenCompose(view -> worker.run(view.snapshot()::close)),
+        session.view.thenCompose(view -> worker.run(view.image()::close)),
         _ -> done.complete(null),
         _ -> done.complete(null));
     return done;

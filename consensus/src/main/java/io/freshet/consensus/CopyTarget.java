@@ -1,4 +1,5 @@
 package io.freshet.consensus;
+import com.google.protobuf.CodedInputStream;
 
 import com.google.protobuf.ByteString;
 import io.freshet.consensus.wire.Checkpoint;
@@ -6,7 +7,6 @@ import io.freshet.consensus.wire.Page;
 import io.freshet.consensus.wire.PageRequest;
 import io.freshet.consensus.wire.Pairs;
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.UnavailableException;
@@ -14,9 +14,6 @@ import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,8 +25,7 @@ import org.slf4j.LoggerFactory;
  * Copies a peer's store into a fresh one, a page at a time and at a bounded rate. A node runs one
  * copy at a time, so that each ends while its leader still has the entries that came since.
  *
- * <p>Pages come in the order of their keys, so they are stored as sorted tables that need no
- * compaction. However slow this disk is, the source keeps the copy for as long as it hears of it.
+ * <p>However slow this disk is, the source keeps the copy for as long as it hears of it.
  */
 final class CopyTarget {
   /** A whole, fsynced store. The receiver must use it or discard it. */
@@ -37,7 +33,7 @@ final class CopyTarget {
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyTarget.class);
   private static final long BYTES_PER_SECOND = 48 << 20;
-  private static final long BYTES_PER_SECOND_WHEN_ONLY_BEHIND = 96 << 20;
+  private static final long BYTES_PER_SECOND_WHEN_ONLY_BEHIND = 192 << 20;
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(3);
 
   /** A source forgets a copy after 30 s without a request. */
@@ -91,11 +87,7 @@ final class CopyTarget {
       Consumer<Copy> receiver) {
     copying = request.getGroup();
     bytesPerSecond = isOnlyBehind ? BYTES_PER_SECOND_WHEN_ONLY_BEHIND : BYTES_PER_SECOND;
-    Outcomes.handle(
-        env.loop(),
-        stores.open(request.getGroup(), request.getCopy(), 0),
-        store -> new Transfer(source, store, wanted, arrived, receiver).fetch(request, 1),
-        failure -> giveUp(request.getGroup(), failure));
+    new Transfer(source, request.getGroup(), wanted, arrived, receiver).fetch(request, 1);
   }
 
   private void giveUp(String group, Throwable failure) {
@@ -109,7 +101,7 @@ final class CopyTarget {
 
   private final class Transfer {
     private final NodeId source;
-    private final Stores.Open store;
+    private final String group;
     private final BooleanSupplier wanted;
     private final Consumer<Page> arrived;
     private final Consumer<Copy> receiver;
@@ -117,22 +109,18 @@ final class CopyTarget {
     /** The last page is written while the source reads the next. */
     private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
-    /** The last full table is stored while the next is gathered. */
-    private CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
-
-    // Only the stores' worker touches these.
-    private KeyValueStore.@Nullable Batch table;
-    private long gatheredBytes;
+    /** The first page says of which kind. */
+    private @Nullable Intake intake;
 
     Transfer(
         NodeId source,
-        Stores.Open store,
+        String group,
         BooleanSupplier wanted,
         Consumer<Page> arrived,
         Consumer<Copy> receiver) {
       this.arrived = arrived;
       this.source = source;
-      this.store = store;
+      this.group = group;
       this.wanted = wanted;
       this.receiver = receiver;
     }
@@ -186,66 +174,35 @@ final class CopyTarget {
         if (CopySource.checksum(page.getPairs()) != page.getChecksum()) {
           throw new IOException("a page from " + source + " fails its checksum");
         }
-        return Pairs.parseFrom(page.getPairs());
+        CodedInputStream in = page.getPairs().newCodedInput();
+        in.enableAliasing(true);
+        return Pairs.parseFrom(in);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
     }
 
-    /** Gives the table that this page has filled, if any. The caller must close it. */
-    private Optional<KeyValueStore.Batch> gather(Page page, Pairs pairs) {
-      List<KeyValueStore.Write> batch = new ArrayList<>();
-      for (int i = 0; i < pairs.getKeysCount(); i++) {
-        batch.add(
-            new KeyValueStore.Write(
-                pairs.getKeys(i).toByteArray(), pairs.getValues(i).toByteArray()));
+    private Intake intakeFor(Page page, long id) {
+      if (intake == null) {
+        intake =
+            page.getOfFiles()
+                ? new FileIntake(env.disk(), stores, tables, group, id)
+                : new KeyIntake(stores, tables, tableBytes, group, id);
       }
-      gatheredBytes += page.getPairs().size();
-      if (table == null) {
-        table = store.data().newBatchOfNewKeys(page.getLast() ? gatheredBytes : tableBytes);
-      }
-      table.add(batch);
-      if (!page.getLast() && gatheredBytes < tableBytes) {
-        return Optional.empty();
-      }
-      KeyValueStore.Batch full = table;
-      table = null;
-      gatheredBytes = 0;
-      return Optional.of(full);
-    }
-
-    /** Completes once the table before this one is stored, and fails if that one was not. */
-    private CompletableFuture<Void> store(KeyValueStore.Batch full) {
-      CompletableFuture<Void> before = stored;
-      stored =
-          tables.run(() -> {
-            try (full) {
-              full.write();
-            }
-          });
-      return before;
-    }
-
-    private void dropTable() {
-      if (table != null) {
-        table.close();
-      }
-      table = null;
+      return intake;
     }
 
     private void proceed(PageRequest request, Page page, Pairs pairs, long began) {
-      written =
-          stores
-              .worker()
-              .call(() -> gather(page, pairs))
-              .thenCompose(
-                  full -> full.map(this::store).orElse(CompletableFuture.completedFuture(null)));
+      Intake taker = intakeFor(page, request.getCopy());
+      written = taker.take(pairs, page.getLast());
       if (page.getLast()) {
         Checkpoint checkpoint = page.getCheckpoint();
-        CompletableFuture<Void> synced =
-            written.thenCompose(_ -> stored).thenCompose(_ -> stores.sync(store, checkpoint));
+        CompletableFuture<Stores.Open> synced =
+            written
+                .thenCompose(_ -> taker.finish())
+                .thenCompose(store -> stores.sync(store, checkpoint).thenApply(_ -> store));
         remindUntil(synced, request);
-        Outcomes.handle(env.loop(), synced, _ -> finish(checkpoint), this::abandon);
+        Outcomes.handle(env.loop(), synced, store -> finish(new Copy(store, checkpoint)), this::abandon);
         return;
       }
       PageRequest next = after(pairs.getKeysList().getLast(), request);
@@ -254,12 +211,12 @@ final class CopyTarget {
       env.loop().schedule(rest, () -> fetch(next, 1));
     }
 
-    private void finish(Checkpoint checkpoint) {
+    private void finish(Copy copy) {
       if (isWanted()) {
         copying = null;
         copies.increment();
-        LOG.info("The copy of {} from {} is whole", store.group(), source);
-        receiver.accept(new Copy(store, checkpoint));
+        LOG.info("The copy of {} from {} is whole", group, source);
+        receiver.accept(copy);
       }
     }
 
@@ -272,18 +229,12 @@ final class CopyTarget {
     }
 
     private void abandon(Throwable failure) {
-      Runnable discard =
-          () -> {
-            stores.worker().run(this::dropTable);
-            stores.discard(store);
-            giveUp(store.group(), failure);
-          };
-      // The store may be closed only once no table is on its way into it.
+      Intake begun = intake;
       Outcomes.handle(
           env.loop(),
-          written.exceptionally(_ -> null).thenCompose(_ -> stored),
-          _ -> discard.run(),
-          _ -> discard.run());
+          begun == null ? written : written.exceptionally(_ -> null).thenCompose(_ -> begun.discard()),
+          _ -> giveUp(group, failure),
+          _ -> giveUp(group, failure));
     }
   }
 }

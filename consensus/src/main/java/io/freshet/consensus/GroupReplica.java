@@ -443,6 +443,7 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
             .setHistory(history)
             .setIncarnation(incarnation)
             .setLeast(stored.checkpoint())
+            .setAsFiles(services.env().level().isSince07())
             .setCopy(Ids.fresh(services.loop()))
             .build();
     services

@@ -31,6 +31,16 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
         HeapShare.RAFT_PENDING.of(heapBytes));
   }
 
+  /** Of a store's copy. */
+  long pageBytes() {
+    return segmentBytes / 16;
+  }
+
+  /** Files take so little CPU that a page's round trip would count, so a usual heap gets larger ones. */
+  long pageOfFilesBytes() {
+    return pageBytes() * (segmentBytes < USUAL_SEGMENT_BYTES ? 1 : 4);
+  }
+
   /** The free space under which followers take no entries. See {@link SharedLog#hasRoom}. */
   long reserveBytes() {
     return SEGMENTS / 2 * Math.min(segmentBytes, USUAL_SEGMENT_BYTES);

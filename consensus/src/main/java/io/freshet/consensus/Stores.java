@@ -73,6 +73,29 @@ final class Stores {
     });
   }
 
+  /** Gives the folder for a store that comes as files, which no other call then deletes. */
+  CompletableFuture<String> reserve(String group, long id) {
+    return worker.call(() -> {
+      inUse.add(name(group, id));
+      return FOLDER + "/" + name(group, id);
+    });
+  }
+
+  /** Opens a reserved folder. It fails if that holds no store, and never creates one. */
+  CompletableFuture<Open> openFiles(String group, long id) {
+    return worker
+        .run(() -> disk.peek(FOLDER + "/" + name(group, id), CHECKPOINT_KEY))
+        .thenCompose(_ -> open(group, id, 0));
+  }
+
+  /** Deletes the folder of a store that is not open. */
+  CompletableFuture<Void> unreserve(String group, long id) {
+    return worker.run(() -> {
+      inUse.remove(name(group, id));
+      disk.delete(FOLDER + "/" + name(group, id));
+    });
+  }
+
   /** The index stored under a key, or 0. It blocks. */
   static long index(KeyValueStore data, byte[] key) {
     return index(data.get(key));
@@ -101,7 +124,7 @@ final class Stores {
   /** Closes and deletes a store that no record of the log names. */
   CompletableFuture<Void> discard(Open store) {
     close(store);
-    return worker.run(() -> disk.delete(FOLDER + "/" + name(store.group(), store.id())));
+    return unreserve(store.group(), store.id());
   }
 
   /** Deletes a group's closed stores, but for one. */

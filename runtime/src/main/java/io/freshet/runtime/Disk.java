@@ -17,6 +17,9 @@ public interface Disk {
     /** Makes the file and all that was appended survive a power cut. */
     void sync();
 
+    /** Takes what was synced out of the page cache. It is only advice. */
+    default void uncache() {}
+
     @Override
     void close();
   }

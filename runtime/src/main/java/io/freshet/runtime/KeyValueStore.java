@@ -1,4 +1,5 @@
 package io.freshet.runtime;
+import java.util.SortedMap;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,18 @@ public interface KeyValueStore extends AutoCloseable {
     byte @Nullable [] get(byte[] key);
 
     void scan(byte[] from, byte @Nullable [] to, Visitor visitor);
+
+    @Override
+    void close();
+  }
+
+  /** The files of the store at one moment. A folder that holds them opens as that store. */
+  interface FileSet extends AutoCloseable {
+    /** By name. */
+    SortedMap<String, Long> sizes();
+
+    /** Reading a file's first bytes verifies all of it, so that no damage is passed on. */
+    byte[] read(String name, long offset, int length);
 
     @Override
     void close();
@@ -97,6 +110,9 @@ public interface KeyValueStore extends AutoCloseable {
   }
 
   Snapshot snapshot();
+
+  /** Syncs the store, and keeps its files readable. Until they are closed they count as a snapshot. */
+  FileSet files();
 
   /**
    * Throws a {@link StoreException} if any call has since the store was opened, or if it would

@@ -128,6 +128,7 @@ final class MountedDisk implements Disk {
   @Override
   public KeyValueStore openStore(String name) {
     checkMounted();
+    adoptFiles(name);
     if (!image.stores.containsKey(name)) {
       beforeWriteThatNeedsSpace();
     }
@@ -139,11 +140,20 @@ final class MountedDisk implements Disk {
   @Override
   public byte @Nullable [] peek(String store, byte[] key) {
     checkMounted();
+    adoptFiles(store);
     if (!image.stores.containsKey(store)) {
       throw new StoreException(store + " is missing", new IOException(), true);
     }
     try (KeyValueStore open = openStore(store)) {
       return open.get(key);
+    }
+  }
+
+  /** A folder that holds another store's files is a store. */
+  private void adoptFiles(String name) {
+    FileContent file = image.files.remove(name + "/" + StoreContent.FILE);
+    if (file != null) {
+      verify(image.stores.put(name, StoreContent.ofFile(file.read())) == null, "%s exists", name);
     }
   }
 

@@ -1,4 +1,8 @@
 package io.freshet.simulation;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.SortedMap;
 
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
@@ -140,6 +144,35 @@ final class SimulatedStore implements KeyValueStore {
           throw MountedDisk.failure("the snapshot is closed");
         }
         return frozen;
+      }
+    };
+  }
+
+  @Override
+  public FileSet files() {
+    sync();
+    checkIntact();
+    byte[] file = content.asFile();
+    Object token = new Object();
+    openSnapshots.add(token);
+    return new FileSet() {
+      @Override
+      public SortedMap<String, Long> sizes() {
+        return new TreeMap<>(Map.of(StoreContent.FILE, (long) file.length));
+      }
+
+      @Override
+      public byte[] read(String name, long offset, int length) {
+        checkIntact();
+        if (!openSnapshots.contains(token)) {
+          throw MountedDisk.failure("the files are closed");
+        }
+        return Arrays.copyOfRange(file, (int) offset, (int) offset + length);
+      }
+
+      @Override
+      public void close() {
+        openSnapshots.remove(token);
       }
     };
   }

@@ -1,4 +1,7 @@
 package io.freshet.simulation;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import java.nio.ByteBuffer;
 
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.KeyValueStore.Write;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A store's entries, and how to undo the batches that were not synced. */
 final class StoreContent {
+  /** The name of the one file in which a store travels. */
+  static final String FILE = "entries";
+
   private final List<List<Write>> undo = new ArrayList<>();
   private TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   private AtomicInteger readers = new AtomicInteger();
@@ -58,6 +64,31 @@ final class StoreContent {
 
   long bytes() {
     return entries.values().stream().mapToLong(value -> value.length).sum();
+  }
+
+  byte[] asFile() {
+    ByteArrayDataOutput out = ByteStreams.newDataOutput();
+    entries.forEach((key, value) -> {
+      for (byte[] part : List.of(key, value)) {
+        out.writeInt(part.length);
+        out.write(part);
+      }
+    });
+    return out.toByteArray();
+  }
+
+  static StoreContent ofFile(byte[] file) {
+    StoreContent content = new StoreContent();
+    for (ByteBuffer in = ByteBuffer.wrap(file); in.hasRemaining(); ) {
+      content.entries.put(sized(in), sized(in));
+    }
+    return content;
+  }
+
+  private static byte[] sized(ByteBuffer in) {
+    byte[] bytes = new byte[in.getInt()];
+    in.get(bytes);
+    return bytes;
   }
 
   Frozen freeze() {

@@ -297,6 +297,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void uncache() {
+      PageCache.release(file, Long.MAX_VALUE);
+    }
+
+    @Override
     public void close() {
       Io.run("close", file, channel::close);
     }

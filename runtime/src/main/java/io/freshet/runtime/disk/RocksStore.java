@@ -1,4 +1,5 @@
 package io.freshet.runtime.disk;
+import java.util.SortedMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -226,6 +227,43 @@ final class RocksStore implements KeyValueStore {
           snapshots.add(snapshot);
           return snapshot;
         });
+  }
+
+  @Override
+  public FileSet files() {
+    sync();
+    Snapshot marker = snapshot();
+    LiveFiles live;
+    try {
+      live = use("list the files of", () -> new LiveFiles(folder, database));
+    } catch (RuntimeException e) {
+      marker.close();
+      throw e;
+    }
+    return new FileSet() {
+      @Override
+      public SortedMap<String, Long> sizes() {
+        return live.sizes();
+      }
+
+      @Override
+      public byte[] read(String name, long offset, int length) {
+        return use(
+            "read the files of",
+            () -> {
+              if (offset == 0) {
+                scrub.verify(name);
+              }
+              return live.read(name, offset, length);
+            });
+      }
+
+      @Override
+      public void close() {
+        marker.close();
+        Io.run("close the files of", folder, live::close);
+      }
+    };
   }
 
   @Override

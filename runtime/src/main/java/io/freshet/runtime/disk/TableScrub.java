@@ -33,6 +33,20 @@ final class TableScrub {
     if (table == null) {
       return 0;
     }
+    verify(table);
+    return table.size();
+  }
+
+  /** Verifies the file of this name, if it is one of the store's tables now. Any thread may call. */
+  void verify(String name) throws RocksDBException {
+    for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
+      if (table.fileName().equals("/" + name)) {
+        verify(table);
+      }
+    }
+  }
+
+  private void verify(LiveFileMetaData table) throws RocksDBException {
     try (SstFileReader reader = new SstFileReader(options)) {
       reader.open(table.path() + table.fileName());
       reader.verifyChecksum();
@@ -43,6 +57,5 @@ final class TableScrub {
         throw failure;
       }
     }
-    return table.size();
   }
 }

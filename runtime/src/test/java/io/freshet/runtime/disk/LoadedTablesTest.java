@@ -1,4 +1,6 @@
 package io.freshet.runtime.disk;
+import io.freshet.runtime.StoreException;
+import java.util.function.BooleanSupplier;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +67,44 @@ class LoadedTablesTest {
     store.close();
     RocksStore opened = stores.open(folder);
     expected.forEach((key, value) -> assertThat(opened.get(bytes(key))).isEqualTo(bytes(value)));
+  }
+
+  @Test
+  void filesOpenAsTheStoreWasWhateverItHasDoneSince() throws IOException {
+    RocksStore store = stores.open(folder);
+    store.write(put("a", "first"));
+    load(store, put("m", "loaded"));
+    store.write(put("a", "not synced"));
+    Map<String, String> expected = contents(store);
+    try (KeyValueStore.FileSet files = store.files()) {
+      BooleanSupplier haveEnded = store.presentSnapshotsEnded();
+      store.write(put("m", "later"));
+      store.sync();
+      store.compact(new byte[0], new byte[] {-1});
+      assertThat(files.sizes().keySet()).anyMatch(name -> Files.notExists(folder.resolve(name)));
+      assertThat(haveEnded.getAsBoolean()).isFalse();
+      for (Map.Entry<String, Long> file : files.sizes().entrySet()) {
+        Files.write(
+            afterCrash.resolve(file.getKey()),
+            files.read(file.getKey(), 0, file.getValue().intValue()));
+      }
+    }
+    assertThat(contents(stores.open(afterCrash))).isEqualTo(expected);
+  }
+
+  @Test
+  void damagedTableIsNotPassedOnAndFailsItsStore() throws IOException {
+    RocksStore store = stores.open(folder);
+    load(store, put("m", "loaded"));
+    try (KeyValueStore.FileSet files = store.files()) {
+      String table = files.sizes().firstKey();
+      byte[] content = Files.readAllBytes(folder.resolve(table));
+      content[3] ^= 1;
+      Files.write(folder.resolve(table), content);
+
+      assertThatThrownBy(() -> files.read(table, 0, 1)).isInstanceOf(StoreException.class);
+    }
+    assertThatThrownBy(store::check).hasMessageContaining("checksum");
   }
 
   @Test

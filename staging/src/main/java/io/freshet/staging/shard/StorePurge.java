@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class StorePurge {
   private static final Logger LOG = LoggerFactory.getLogger(StorePurge.class);
 
-  /** A copy of the store holds only its live keys, so the mark is true of the copy too. */
+  /** It is written once the files are clean, so it is true of any copy of the store that has it. */
   private static final byte[] MARK = {'~'};
 
   private static final Duration HURRIED_PAUSE = Duration.ofMillis(30);
