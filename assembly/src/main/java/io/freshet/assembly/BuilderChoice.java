@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the one replica that builds a shard's index in a closed load. It is the one that has come
+ * Chooses the one replica that builds an index alone while nobody searches it. It is the one that has come
  * furthest of those that answer, so every assembler finds the same, and a builder that is lost
  * costs only time. See journal/closed-loads.md.
  */

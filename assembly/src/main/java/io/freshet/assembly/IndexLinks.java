@@ -1,4 +1,6 @@
 package io.freshet.assembly;
+import io.freshet.control.wire.Split;
+import io.freshet.model.config.Restoring;
 
 import static java.util.Objects.requireNonNull;
 
@@ -39,6 +41,9 @@ final class IndexLinks {
 
   /** The share of a build that is done when its scan ends. The rest is catching up. */
   private static final double SHARE_OF_SCAN = 0.99;
+
+  /** Of memory, which some 300,000 items take. A smaller index is built as quickly as it is copied. */
+  private static final long LEAST_MEBIBYTES_BUILT_ONCE = 64;
 
   private static final long MOST_BYTES_READ_AHEAD = 8 << 20;
 
@@ -111,18 +116,43 @@ final class IndexLinks {
   }
 
   /**
+   * Has one replica build the index alone, if nobody searches it yet. A closed load says so from its
+   * start. A restore and a split's child begin once they are large.
+   *
+   * @param fills whether the shard is a child that is far behind its parent
+   */
+  void chooseBuilder(NodeId leader, boolean fills) {
+    ClusterMap map = requireNonNull(cluster.map());
+    Restoring step = configuration().restoring();
+    boolean isUnserved = step == Restoring.LOADING || (fills && isBeingCopied(map));
+    if (links.size() > 1
+        && configuration().indexes().size() == 1
+        && (step == Restoring.BUILDING_ONCE || (isUnserved && map.isSince07() && isLarge()))) {
+      builders.choose(map, shard, leader, links);
+    } else {
+      builders.end();
+    }
+  }
+
+  /** In the later stages the parent's writes wait for the child's replicas. */
+  private boolean isBeingCopied(ClusterMap map) {
+    Split split = map.placement(shard).split();
+    return split != null && split.getStage() == Split.Stage.STAGE_COPYING;
+  }
+
+  private boolean isLarge() {
+    return stream()
+        .anyMatch(link -> link.hasRested() || link.heldMebibytes() >= LEAST_MEBIBYTES_BUILT_ONCE);
+  }
+
+  /**
    * Decides which replicas are waited for. Call it before each step.
    *
    * @param cutWaitedNanos how long the cut has stood still with changes waiting
    * @param loads whether the shard takes a load and nothing else
    */
-  void judge(long front, long cutWaitedNanos, boolean loads, NodeId leader) {
+  void judge(long front, long cutWaitedNanos, boolean loads) {
     ClusterMap map = requireNonNull(cluster.map());
-    if (serves() && configuration().restoring().buildsOnce() && links.size() > 1) {
-      builders.choose(map, shard, leader, links);
-    } else {
-      builders.end();
-    }
     NodeId builder = builders.builder();
     for (ReplicaLink link : links.values()) {
       if (builder != null) {
@@ -139,7 +169,7 @@ final class IndexLinks {
     stepSharedScan();
   }
 
-  /** The replica that builds this index alone; null unless the shard takes a closed load. */
+  /** The replica that builds this index alone; null if all build it. */
   @Nullable NodeId builder() {
     return builders.builder();
   }
@@ -265,6 +295,7 @@ final class IndexLinks {
                     .filter(link -> share(map, link, front, cut) == 1 && !link.isCold())
                     .count()
                 >= Math.clamp(links.size(), 1, COPIES_BEFORE_RELEASE))
+        .setIsSmall(!isLarge())
         .setReady(share == 1)
         .addAllMisfits(misfits)
         .addAllOutOfHeap(

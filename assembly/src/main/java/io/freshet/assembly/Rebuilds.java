@@ -1,4 +1,5 @@
 package io.freshet.assembly;
+import java.util.function.Predicate;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -176,12 +177,23 @@ public final class Rebuilds {
 
   /** The shards whose cut is not known to be held by a second search replica. */
   public CompletableFuture<List<Integer>> shardsOnOneCopy() {
+    return shardsThatFail(BuildStanding::getHasTwoCopies);
+  }
+
+  /** Those of them that are so large that a restore may have built them once. */
+  public CompletableFuture<List<Integer>> largeShardsOnOneCopy() {
+    return requireNonNull(cluster.map()).isSince07()
+        ? shardsThatFail(shard -> shard.getHasTwoCopies() || shard.getIsSmall())
+        : completedFuture(List.of());
+  }
+
+  private CompletableFuture<List<Integer>> shardsThatFail(Predicate<BuildStanding> test) {
     ClusterMap map = requireNonNull(cluster.map());
     long index = requireNonNull(map.configuration()).index();
     return Futures.all(map.shards().stream().map(shard -> ask(shard, index)).toList())
         .thenApply(standings ->
             IntStream.range(0, standings.size())
-                .filter(place -> !standings.get(place).getHasTwoCopies())
+                .filter(place -> !test.test(standings.get(place)))
                 .mapToObj(place -> map.shards().get(place).shard())
                 .toList());
   }

@@ -110,6 +110,7 @@ final class ReplicaLink {
   private boolean hasAnswered;
   private boolean hasRested;
   private long collected;
+  private long heldMebibytes;
 
   /** Whether its last call failed before the timeout, so that it is not merely slow. */
   private boolean hasFailed;
@@ -221,6 +222,11 @@ final class ReplicaLink {
   /** Whether it had any of the index when it last answered, if only in a builder's files. */
   boolean hasAStart() {
     return straggling.sequence() > 0 || collected > 0;
+  }
+
+  /** The memory that its index took when it last answered. */
+  long heldMebibytes() {
+    return heldMebibytes;
   }
 
   boolean isCold() {
@@ -478,6 +484,7 @@ final class ReplicaLink {
                   hasAnswered = true;
                   hasRested = reply.getRested();
                   collected = reply.getCollected();
+ heldMebibytes = reply.getHeldMebibytes();
                   heardAtNanos = answeredAtNanos;
                   straggling.reached(reply.getOldest(), answeredAtNanos);
                 }

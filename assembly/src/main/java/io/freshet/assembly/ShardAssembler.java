@@ -95,6 +95,7 @@ final class ShardAssembler {
   private Loop.@Nullable Timer wake;
   private boolean hasStraggler;
   private boolean loads;
+  private boolean fills;
   private boolean stopped;
 
   /**
@@ -137,6 +138,7 @@ final class ShardAssembler {
       leader = from;
       source.prefer(from);
       loads = notices.getLoads();
+      fills = notices.getFills();
       if (notices.getHurry()) {
         generations.hurry();
       }
@@ -197,7 +199,7 @@ final class ShardAssembler {
         node,
         source,
         index,
-        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut),
+        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut).setWantsDiskSize(index.builder() != null),
         this::step);
   }
 
@@ -258,7 +260,10 @@ final class ShardAssembler {
 
   private void watchForStragglers() {
     boolean had = hasStraggler;
-    indexes.forEach(index -> index.judge(front, cutWaitedNanos(), loads, leader));
+    for (IndexLinks index : indexes) {
+      index.chooseBuilder(leader, fills);
+      index.judge(front, cutWaitedNanos(), loads);
+    }
     hasStraggler = indexes.stream().anyMatch(IndexLinks::hasStraggler);
     if (had != hasStraggler) {
       tellLeader();

@@ -27,7 +27,17 @@ import tools.jackson.databind.JsonNode;
 final class Importer {
   private static final int BATCH_ROWS = 4000;
   private static final int BATCH_BYTES = 1 << 20;
-  private static final int BATCHES_UNDER_WAY = 6;
+  private static final int LEAST_BATCHES_UNDER_WAY = 6;
+
+  /**
+   * A batch waits for the slowest of its shards, for up to a second on a fleet. So many keep a shard
+   * at thousands of rows a second even then.
+   */
+  private static final int BATCHES_FOR_EACH_SHARD = 2;
+
+  /** A batch is held as lines, as a request and as its answers. */
+  private static final long HEAP_BYTES_A_BATCH = 8 * BATCH_BYTES;
+
   private static final int MAX_REPORTED_ROWS = 1000;
   private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
   private static final Duration LONG_WAIT = Duration.ofSeconds(15);
@@ -111,7 +121,8 @@ final class Importer {
     Row row = first;
     while (row != null && !cancelled) {
       row = sendBatch(row);
-      if (underWay.size() >= BATCHES_UNDER_WAY) {
+      while (underWay.size() >= mostUnderWay()
+          || (!underWay.isEmpty() && underWay.element().answers().isDone())) {
         settle(underWay.remove());
       }
     }
@@ -129,6 +140,12 @@ final class Importer {
               () -> client.awaitSearchable(token), Thread::startVirtualThread));
     }
     return row == null;
+  }
+
+  private long mostUnderWay() {
+    long fitting = Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_BATCH;
+    return Math.max(
+        LEAST_BATCHES_UNDER_WAY, Math.min(fitting, (long) BATCHES_FOR_EACH_SHARD * job.shards()));
   }
 
   /** Sends a batch that begins with this row, and gives the row after it. */

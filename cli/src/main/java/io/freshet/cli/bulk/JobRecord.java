@@ -1,4 +1,5 @@
 package io.freshet.cli.bulk;
+import com.google.common.base.CharMatcher;
 
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
@@ -92,6 +93,12 @@ final class JobRecord {
   /** What a search waits for to see those rows. */
   @Nullable String token() {
     return tokens.merged();
+  }
+
+  /** How many shards have taken its rows. */
+  int shards() {
+    String token = token();
+    return token == null ? 0 : 1 + CharMatcher.is('_').countIn(token);
   }
 
   void settle(WriteResult result) {

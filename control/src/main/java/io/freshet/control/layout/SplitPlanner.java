@@ -81,11 +81,21 @@ public final class SplitPlanner {
           && report.getSplittable()
           && !report.getImmovable()
           && !busy.contains(parent.getNumber())
+          && isCurrent(report, parent)
           && isWhole(parent)) {
         return obstacle(layout) == null ? childOf(parent, width, report) : null;
       }
     }
     return null;
+  }
+
+  /** A report from before a shard's last split describes twice the items that it has. */
+  private boolean isCurrent(ShardReport report, Shard shard) {
+    return !report.hasHandovers()
+        || report.getHandovers()
+            >= layout.shards().stream()
+                .filter(child -> child.hasSplit() && child.getSplit().getParent() == shard.getNumber())
+                .count();
   }
 
   private Shard childOf(Shard parent, long width, ShardReport report) {

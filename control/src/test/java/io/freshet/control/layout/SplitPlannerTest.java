@@ -1,4 +1,5 @@
 package io.freshet.control.layout;
+import io.freshet.control.wire.Split;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +35,19 @@ class SplitPlannerTest {
   @Test
   void oversizedShardIsSplitInAnyCluster() {
     assertThat(nextChild(layout(3), SPLITTABLE.toBuilder().setOversized(true).build())).isNotNull();
+  }
+
+  @Test
+  void reportFromBeforeASplitDoesNotSplitItsShardAgain() {
+    ShardReport before = SPLITTABLE.toBuilder().setOversized(true).setHandovers(0).build();
+    Layout whole = layout(3);
+    Shard.Builder child = requireNonNull(nextChild(whole, before)).toBuilder();
+    child.getSplitBuilder().setStage(Split.Stage.STAGE_SERVING);
+    Layout split = whole.with(whole.change().addShards(child).build());
+
+    assertThat(requireNonNull(nextChild(split, before)).getSplit().getParent()).isEqualTo(1);
+    ShardReport after = before.toBuilder().setHandovers(1).build();
+    assertThat(requireNonNull(nextChild(split, after)).getSplit().getParent()).isZero();
   }
 
   @Test

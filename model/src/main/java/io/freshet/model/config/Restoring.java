@@ -22,9 +22,9 @@ public enum Restoring {
     return this == LOADING || this == CATCHING_UP;
   }
 
-  /** Whether one replica of each shard builds its index alone. */
-  public boolean buildsOnce() {
-    return this == BUILDING_ONCE;
+  /** Whether the shards are being filled for no viewer, so that each may be built once. */
+  public boolean isFirstLoad() {
+    return this == BUILDING_ONCE || this == LOADING;
   }
 
   public boolean isClosedLoad() {

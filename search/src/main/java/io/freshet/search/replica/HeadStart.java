@@ -1,4 +1,5 @@
 package io.freshet.search.replica;
+import io.freshet.search.replica.wire.Publication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -99,7 +100,7 @@ final class HeadStart {
    * far behind, that goes first, since a full machine has no room for both.
    */
   void collect(
-      SearchReplica replica, ReplicaState state, NodeId builder, long cut, BooleanSupplier wanted) {
+      SearchReplica replica, ReplicaState state, Publication rest, BooleanSupplier wanted) {
     if (underWay || triedAt == Long.MAX_VALUE) {
       return;
     }
@@ -108,11 +109,16 @@ final class HeadStart {
           collecting != null
               ? collecting
               : new Collecting(env, shard, index, indexes, worker, wanted);
-      collecting.follow(builder, cut);
-    } else if (wouldBeatAScan(state, cut)) {
+      collecting.follow(new NodeId(rest.getCollectsFrom()), rest.getCut());
+    } else if (wouldBeatAScan(state, rest.getCut()) || isOutgrown(state, rest)) {
       underWay = true;
       var _ = replica.rebuild(/* keepFiles= */ false).whenComplete((_, _) -> underWay = false);
     }
+  }
+
+  private static boolean isOutgrown(ReplicaState own, Publication rest) {
+    return rest.getCut() > own.getNewest()
+        && (rest.getRestsForBytes() >> 20) >= 2 * own.getHeldMebibytes();
   }
 
   /** The sequence of the files that it has collected; 0 if it has none. */

@@ -381,7 +381,7 @@ final class SearchReplica {
           .addAllViews(views.current())
           .setIncarnation(incarnation)
           .setRested(rests)
-          .setDiskMebibytes(configuration.restoring().isClosedLoad() ? open.diskBytes() >> 20 : 0)
+          .setDiskMebibytes(publication.getWantsDiskSize() ? open.diskBytes() >> 20 : 0)
           .setHeldMebibytes(open.heldBytes() >> 20)
           .build();
     } catch (RuntimeException | InternalError e) {

@@ -99,7 +99,7 @@ public final class SearchReplicas implements Views {
     this.readiness = readiness;
     env.rpc().serve(ReplicaMethods.PUBLISH, (_, publication) -> receive(publication));
     env.rpc().serve(ReplicaMethods.PUBLISH_PIECE, (_, publication) -> receive(publication));
-    FileSender sender = new FileSender(env, this::offerFiles, this::isInAClosedLoad);
+    FileSender sender = new FileSender(env, this::offerFiles, this::isClosedToViewers);
     env.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
     cluster.watch(this::follow);
     env.loop().repeat(TRAILING_CHECK, this::findTrailing);
@@ -144,10 +144,10 @@ public final class SearchReplicas implements Views {
     return present != null && (index < present.index() || present.mayRankOtherThan(configuration));
   }
 
-  private boolean isInAClosedLoad() {
+  private boolean isClosedToViewers() {
     ClusterMap map = cluster.map();
     Configuration present = map == null ? null : map.configuration();
-    return present != null && present.restoring().isClosedLoad();
+    return present != null && present.restoring() != Restoring.NO;
   }
 
   @Override
@@ -342,8 +342,7 @@ public final class SearchReplicas implements Views {
       } else if (publication.hasRestsForBytes()) {
         headStart.allowAgain();
         if (!publication.getCollectsFrom().isEmpty()) {
-          NodeId builder = new NodeId(publication.getCollectsFrom());
-          headStart.collect(replica, state, builder, publication.getCut(), wanted);
+          headStart.collect(replica, state, publication, wanted);
         }
         report(shard, false);
       } else if (headStart.wouldHelp(state, publication.getCut(), /* hasSibling= */ false)

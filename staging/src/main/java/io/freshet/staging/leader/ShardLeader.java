@@ -83,6 +83,7 @@ public final class ShardLeader {
   private long largeBanThrough;
   private long noticedAtNanos;
   private boolean proposing;
+  private boolean isFilling;
   private Loop.@Nullable Timer wake;
   private long wakeAtNanos;
   private boolean resigned;
@@ -206,10 +207,15 @@ public final class ShardLeader {
     return through;
   }
 
+  /** Says whether the shard is a split's child that is still far behind its parent. */
+  public void setFilling(boolean fills) {
+    isFilling = fills;
+  }
+
   /** A new assembler names none at first, which must not make the builder fetch the store. */
   private void spareTheBuilder(String address) {
     Configuration current = configuration();
-    if (current == null || !current.restoring().buildsOnce()) {
+    if (current == null || !current.restoring().isFirstLoad()) {
       replica.leaveOut(null);
     } else if (!address.isEmpty()) {
       replica.leaveOut(new NodeId(address));
@@ -524,6 +530,7 @@ public final class ShardLeader {
                 .setHurry(hurry)
                 .setLoads(
                     load.isLoading(noticedAtNanos) && crowding.of(number) == Crowding.Searches.FEW)
+                .setFills(isFilling)
                 .setUnlisted(!map.placement(number).serves())
                 .build());
   }

@@ -217,6 +217,7 @@ public final class Splits {
           .setSequenceBound(
               Math.max(LEAST_SEQUENCE_BOUND, 2 * Long.highestOneBit(shard.sequence())))
           .setSplittable(!lineage.hasLeftoverItems())
+          .setHandovers(shard.splits().handovers())
           .setImmovable(shard.oversized().mayStopASplit())
           .setOversized(
               shard.items()
@@ -227,6 +228,7 @@ public final class Splits {
     } else if (term.leader.released() >= lineage.getOpenedAt()) {
       report.setSealedAt(lineage.getParentSealedAt()).setOpenedAt(lineage.getOpenedAt());
     }
+    term.leader.setFilling(shard.splits().isFilling() && !term.child.hasCaughtUp());
     replicas.report(term.number, report.build());
   }
 

@@ -1,4 +1,5 @@
 package io.freshet.testbed.simulate;
+import java.util.concurrent.atomic.LongAdder;
 
 import com.google.common.collect.Multimap;
 import io.freshet.model.ByteReader;
@@ -20,17 +21,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated indexes that give and take files. Each round sends all of them. */
 final class CopyableIndexes implements ShardIndex.Factory {
+  /**
+   * @param records counts those that were applied
+   * @param installs counts the starts from files
+   * @param bytesARecord the memory that an open index claims for each that it has applied
+   */
+  record Meter(LongAdder records, LongAdder installs, long bytesARecord) {}
+
+  private final Meter meter;
   private final ShardIndex.Factory plain;
   private final Disk disk;
 
   CopyableIndexes(ShardIndex.Factory plain, Environment env) {
+    this(plain, env, new Meter(new LongAdder(), new LongAdder(), 0));
+  }
+
+  CopyableIndexes(ShardIndex.Factory plain, Environment env, Meter meter) {
+    this.meter = meter;
     this.plain = plain;
     this.disk = env.disk();
   }
 
   @Override
   public ShardIndex open(int shard, Configuration configuration) {
-    return new Offering((StoreIndex) plain.open(shard, configuration));
+    return new Offering((StoreIndex) plain.open(shard, configuration), meter, new LongAdder());
   }
 
   @Override
@@ -91,6 +105,7 @@ final class CopyableIndexes implements ShardIndex.Factory {
 
       @Override
       public void install() {
+        meter.installs.increment();
         delete(shard, index);
         try (KeyValueStore store = disk.openStore(StoreIndex.name(shard, index))) {
           store.write(entries);
@@ -103,7 +118,12 @@ final class CopyableIndexes implements ShardIndex.Factory {
     };
   }
 
-  private record Offering(StoreIndex index) implements ShardIndex {
+  private record Offering(StoreIndex index, Meter meter, LongAdder applied) implements ShardIndex {
+    @Override
+    public long heldBytes() {
+      return applied.sum() * meter.bytesARecord;
+    }
+
     @Override
     public IndexFiles.Source offerFiles() {
       Deque<ByteWriter> pieces = new ArrayDeque<>();
@@ -140,6 +160,8 @@ final class CopyableIndexes implements ShardIndex.Factory {
 
     @Override
     public void apply(Configuration configuration, List<ItemRecord> records, Progress progress) {
+      meter.records.add(records.size());
+      applied.add(records.size());
       index.apply(configuration, records, progress);
     }
 

@@ -1,4 +1,5 @@
 package io.freshet.server.backup.restore;
+import java.util.List;
 
 import com.google.common.base.Stopwatch;
 import io.freshet.server.backup.job.JobAttempt;
@@ -69,6 +70,24 @@ record Reopening(Backend backend, JobAttempt attempt) {
     String token = attempt.patiently(new CatchUp(backend)::token);
     attempt.patiently(
         () -> Task.await(backend.queries().await(Fences.read(backend.map(), token), CUT_WAIT)));
+  }
+
+  /** A large shard was built on one search replica, and the others are taking its files. */
+  void awaitSecondCopies() throws IOException, InterruptedException {
+    while (true) {
+      List<Integer> shards =
+          attempt.patiently(() -> Task.await(backend.rebuilds().largeShardsOnOneCopy()));
+      attempt
+          .tally()
+          .waitFor(
+              shards.isEmpty()
+                  ? Map.of()
+                  : Map.of("the search copies", "shards with only one so far: " + shards.size()));
+      if (shards.isEmpty()) {
+        return;
+      }
+      Thread.sleep(POLL);
+    }
   }
 
   private static Set<String> stalled(Map<String, Long> hidden, Map<String, Fewest> fewest) {

@@ -162,6 +162,7 @@ public final class RestoreJob {
 
   private void catchUpAndOpen(String yaml, String groups) throws IOException, InterruptedException {
     tally.enter(CATCHING_UP);
+    reopening.awaitSecondCopies();
     // An operator may have changed the configuration since an earlier attempt.
     if (configuring.settled().servedYaml().equals(groups)) {
       configuring.apply(yaml);
