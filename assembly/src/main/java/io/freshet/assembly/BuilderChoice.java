@@ -15,9 +15,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the one replica that builds an index alone while nobody searches it. It is the one that has come
- * furthest of those that answer, so every assembler finds the same, and a builder that is lost
- * costs only time. See journal/closed-loads.md.
+ * Chooses the one replica that builds an index alone while nobody searches it. It is the one that
+ * has come furthest of those that answer, so every assembler finds the same, and a builder that is
+ * lost costs only time. See journal/closed-loads.md.
  */
 final class BuilderChoice {
   /** A replica that is so few changes behind is as good as the furthest. */
@@ -25,8 +25,22 @@ final class BuilderChoice {
 
   private @Nullable NodeId builder;
 
+  /** The one replica to which the builder sends its files, and which passes them on. */
+  private @Nullable NodeId heir;
+
   @Nullable NodeId builder() {
     return builder;
+  }
+
+  /**
+   * The builder has the least time to spare, so it sends each file once. A third replica on a slow
+   * machine waits for a pause of the load, since the cluster can open without it.
+   */
+  @Nullable NodeId giverOf(NodeId resting, ClusterMap map, boolean isLoading) {
+    if (builder == null || resting.equals(heir)) {
+      return builder;
+    }
+    return isLoading && infoOf(map, resting).slow() ? null : heir;
   }
 
   void end() {
@@ -69,6 +83,13 @@ final class BuilderChoice {
                       .thenComparing(node -> node.compareTo(wanted) < 0))
               .orElse(builder);
     }
+    heir =
+        able.keySet().stream()
+            .filter(node -> !node.equals(builder) && map.isAlive(node))
+            .min(
+                Comparator.comparing((NodeId node) -> infoOf(map, node).slow())
+                    .thenComparing(node -> node.equals(leader)))
+            .orElse(null);
   }
 
   /**

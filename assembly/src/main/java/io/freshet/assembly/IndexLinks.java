@@ -1,6 +1,4 @@
 package io.freshet.assembly;
-import io.freshet.control.wire.Split;
-import io.freshet.model.config.Restoring;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,11 +7,13 @@ import com.google.protobuf.ByteString;
 import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.wire.Split;
 import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.HeapShare;
@@ -42,7 +42,9 @@ final class IndexLinks {
   /** The share of a build that is done when its scan ends. The rest is catching up. */
   private static final double SHARE_OF_SCAN = 0.99;
 
-  /** Of memory, which some 300,000 items take. A smaller index is built as quickly as it is copied. */
+  /**
+   * Of memory, which some 300,000 items take. A smaller index is built as quickly as it is copied.
+   */
   private static final long LEAST_MEBIBYTES_BUILT_ONCE = 64;
 
   private static final long MOST_BYTES_READ_AHEAD = 8 << 20;
@@ -57,6 +59,7 @@ final class IndexLinks {
   private List<String> misfits = List.of();
   private final BuilderChoice builders = new BuilderChoice();
   private @Nullable SharedScan shared;
+  private boolean isLoading;
 
   IndexLinks(Environment env, ClusterView cluster, GenerationSource source, int shard, long index) {
     this.env = env;
@@ -116,8 +119,8 @@ final class IndexLinks {
   }
 
   /**
-   * Has one replica build the index alone, if nobody searches it yet. A closed load says so from its
-   * start. A restore and a split's child begin once they are large.
+   * Has one replica build the index alone, if nobody searches it yet. A closed load says so from
+   * its start. A restore and a split's child begin once they are large.
    *
    * @param fills whether the shard is a child that is far behind its parent
    */
@@ -154,6 +157,7 @@ final class IndexLinks {
   void judge(long front, long cutWaitedNanos, boolean loads) {
     ClusterMap map = requireNonNull(cluster.map());
     NodeId builder = builders.builder();
+    isLoading = loads;
     for (ReplicaLink link : links.values()) {
       if (builder != null) {
         link.restUnlessItIs(builder);
@@ -172,6 +176,11 @@ final class IndexLinks {
   /** The replica that builds this index alone; null if all build it. */
   @Nullable NodeId builder() {
     return builders.builder();
+  }
+
+  /** From whom a resting replica collects the builder's files; null if it should not now. */
+  @Nullable NodeId giverOf(NodeId resting) {
+    return builders.giverOf(resting, requireNonNull(cluster.map()), isLoading);
   }
 
   /** The page is null if the index cannot take it. */

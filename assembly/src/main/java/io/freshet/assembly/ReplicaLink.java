@@ -322,7 +322,9 @@ final class ReplicaLink {
       probe.setRestsForBytes(mostOfOthers(ReplicaState::getHeldMebibytes));
       probe.setRestsForDiskBytes(mostOfOthers(ReplicaState::getDiskMebibytes));
       NodeId builder = index.builder();
-      probe.setCollectsFrom(builder == null ? "" : builder.address());
+      NodeId giver = index.giverOf(node);
+      probe.setBuilder(builder == null ? "" : builder.address());
+      probe.setCollectsFrom(giver == null ? "" : giver.address());
     }
     return probe.build();
   }
@@ -484,7 +486,7 @@ final class ReplicaLink {
                   hasAnswered = true;
                   hasRested = reply.getRested();
                   collected = reply.getCollected();
- heldMebibytes = reply.getHeldMebibytes();
+                  heldMebibytes = reply.getHeldMebibytes();
                   heardAtNanos = answeredAtNanos;
                   straggling.reached(reply.getOldest(), answeredAtNanos);
                 }

@@ -199,7 +199,12 @@ final class ShardAssembler {
         node,
         source,
         index,
-        () -> Publication.newBuilder().setShard(shard).setIndex(index.index).setCut(cut).setWantsDiskSize(index.builder() != null),
+        () ->
+            Publication.newBuilder()
+                .setShard(shard)
+                .setIndex(index.index)
+                .setCut(cut)
+                .setWantsDiskSize(index.builder() != null),
         this::step);
   }
 

@@ -51,11 +51,10 @@ final class CommittedEntries {
     this.applier = applier;
   }
 
-  /** Applies the entry once its reading has ended, well or not, and all before it are applied. */
+  /** It is applied once its reading has ended, well or not, and all before it are applied. */
   void add(long index, ByteString entry) {
     waiting.add(new Waiting(index, entry));
     bytes += entry.size();
-    applyWhileRead();
   }
 
   /** Applies those that have been read. Call it often, since room comes with no other event. */

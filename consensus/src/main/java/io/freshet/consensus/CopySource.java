@@ -141,7 +141,7 @@ final class CopySource {
             .setPairs(encoded)
             .setChecksum(checksum(encoded))
             .setLast(!hasMore)
-.setOfFiles(view.image() instanceof StoreImage.OfFiles)
+            .setOfFiles(view.image() instanceof StoreImage.OfFiles)
             .build();
     return new Read(
         page, page.getLast() ? ByteString.EMPTY : justAfter(pairs.getKeysList().getLast()));

@@ -1,7 +1,7 @@
 package io.freshet.consensus;
-import com.google.protobuf.CodedInputStream;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.consensus.wire.Page;
 import io.freshet.consensus.wire.PageRequest;
@@ -202,7 +202,8 @@ final class CopyTarget {
                 .thenCompose(_ -> taker.finish())
                 .thenCompose(store -> stores.sync(store, checkpoint).thenApply(_ -> store));
         remindUntil(synced, request);
-        Outcomes.handle(env.loop(), synced, store -> finish(new Copy(store, checkpoint)), this::abandon);
+        Outcomes.handle(
+            env.loop(), synced, store -> finish(new Copy(store, checkpoint)), this::abandon);
         return;
       }
       PageRequest next = after(pairs.getKeysList().getLast(), request);
@@ -232,7 +233,9 @@ final class CopyTarget {
       Intake begun = intake;
       Outcomes.handle(
           env.loop(),
-          begun == null ? written : written.exceptionally(_ -> null).thenCompose(_ -> begun.discard()),
+          begun == null
+              ? written
+              : written.exceptionally(_ -> null).thenCompose(_ -> begun.discard()),
           _ -> giveUp(group, failure),
           _ -> giveUp(group, failure));
     }

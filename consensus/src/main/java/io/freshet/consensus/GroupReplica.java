@@ -498,6 +498,12 @@ final class GroupReplica<M extends StateMachine<R>, R> implements Replica<M, R> 
   }
 
   CompletableFuture<Page> page(NodeId from, PageRequest request) {
+    // It may have begun its copy before a new leader had heard that it is to be left out.
+    if (running != null
+        && isLeader()
+        && running.raft().isLeftOut(new Member(from, request.getIncarnation()))) {
+      return failedFuture(new UnavailableException("it is left out while it builds an index"));
+    }
     return running == null || request.getHistory() != stored.state().getHistory()
         ? failedFuture(new UnavailableException(stored.name() + " is not running here"))
         : services

@@ -36,7 +36,10 @@ record Limits(long segmentBytes, long heapLogBytes, long pendingBytes) {
     return segmentBytes / 16;
   }
 
-  /** Files take so little CPU that a page's round trip would count, so a usual heap gets larger ones. */
+  /**
+   * Files take so little CPU that a page's round trip would count, so a usual heap gets larger
+   * ones.
+   */
   long pageOfFilesBytes() {
     return pageBytes() * (segmentBytes < USUAL_SEGMENT_BYTES ? 1 : 4);
   }

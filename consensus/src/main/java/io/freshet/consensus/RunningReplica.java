@@ -8,6 +8,7 @@ import io.freshet.consensus.wire.Checkpoint;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.StoreException;
 import io.freshet.runtime.UnavailableException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,15 @@ import org.slf4j.LoggerFactory;
 /** A store, its machine and its Raft node, from their start until a copy or a removal ends them. */
 final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.Host {
   private static final Logger LOG = LoggerFactory.getLogger(RunningReplica.class);
+
+  /**
+   * A follower hears of a commit with the next entry, which the leader is waiting for. So it saves
+   * and answers that first, and applies a large entry while the leader applies its own. If its disk
+   * is slow, the next tick does it.
+   */
+  private static final int BYTES_APPLIED_AFTER_THE_REPLY = 128 << 10;
+
+  private static final Duration TIME_FOR_THE_REPLY = Duration.ofMillis(1);
   private static final int REQUEST_TICKS = 50;
 
   /** A large machine's store is synced after so many changes, and no more often than this. */
@@ -104,6 +114,14 @@ final class RunningReplica<M extends StateMachine<R>, R> implements RaftDriver.H
       applyNow(index, entry);
     } else if (index > machineIndex) {
       committed.add(index, entry);
+      if (entry.size() < BYTES_APPLIED_AFTER_THE_REPLY) {
+        committed.applyWhileRead();
+      } else {
+        services
+            .log()
+            .sync()
+            .thenRun(() -> services.loop().schedule(TIME_FOR_THE_REPLY, committed::applyWhileRead));
+      }
     }
   }
 

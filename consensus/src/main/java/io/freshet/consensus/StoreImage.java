@@ -54,14 +54,16 @@ sealed interface StoreImage {
     OfFiles(KeyValueStore.FileSet files, long pageBytes) {
       this.files = files;
       this.pageBytes = pageBytes;
-      files.sizes().forEach((name, size) -> {
-        for (long offset = 0; offset == 0 || offset < size; offset += pageBytes) {
-          pieces.put(
-              ByteString.copyFromUtf8(name + '\0')
-                  .concat(ByteString.copyFrom(Longs.toByteArray(offset))),
-              new Piece(name, offset, (int) Math.min(pageBytes, size - offset)));
-        }
-      });
+      files
+          .sizes()
+          .forEach((name, size) -> {
+            for (long offset = 0; offset == 0 || offset < size; offset += pageBytes) {
+              pieces.put(
+                  ByteString.copyFromUtf8(name + '\0')
+                      .concat(ByteString.copyFrom(Longs.toByteArray(offset))),
+                  new Piece(name, offset, (int) Math.min(pageBytes, size - offset)));
+            }
+          });
     }
 
     static String nameIn(ByteString key) {

@@ -1,8 +1,8 @@
 package io.freshet.runtime;
-import java.util.SortedMap;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +111,9 @@ public interface KeyValueStore extends AutoCloseable {
 
   Snapshot snapshot();
 
-  /** Syncs the store, and keeps its files readable. Until they are closed they count as a snapshot. */
+  /**
+   * Syncs the store, and keeps its files readable. Until they are closed they count as a snapshot.
+   */
   FileSet files();
 
   /**

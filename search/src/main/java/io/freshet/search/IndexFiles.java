@@ -68,6 +68,9 @@ public final class IndexFiles {
     /** The sequence of the state that it holds whole; 0 if it holds none. Any thread may call. */
     long sequence();
 
+    /** That state, to be passed on. It fails once another has taken its place. */
+    Source offer();
+
     /**
      * Puts that state in the place of the index, which must be closed. A crash leaves all or none.
      */

@@ -1,15 +1,15 @@
 package io.freshet.simulation;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.SortedMap;
 
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

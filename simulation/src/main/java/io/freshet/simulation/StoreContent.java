@@ -1,10 +1,10 @@
 package io.freshet.simulation;
+
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import java.nio.ByteBuffer;
-
 import io.freshet.runtime.KeyValueStore;
 import io.freshet.runtime.KeyValueStore.Write;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -30,8 +30,8 @@ final class Importer {
   private static final int LEAST_BATCHES_UNDER_WAY = 6;
 
   /**
-   * A batch waits for the slowest of its shards, for up to a second on a fleet. So many keep a shard
-   * at thousands of rows a second even then.
+   * A batch waits for the slowest of its shards, for up to a second on a fleet. So many keep a
+   * shard at thousands of rows a second even then.
    */
   private static final int BATCHES_FOR_EACH_SHARD = 2;
 

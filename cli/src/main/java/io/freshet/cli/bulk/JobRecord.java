@@ -1,6 +1,6 @@
 package io.freshet.cli.bulk;
-import com.google.common.base.CharMatcher;
 
+import com.google.common.base.CharMatcher;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.FreshetException;
 import io.freshet.client.Request;

@@ -94,7 +94,8 @@ public final class SplitPlanner {
     return !report.hasHandovers()
         || report.getHandovers()
             >= layout.shards().stream()
-                .filter(child -> child.hasSplit() && child.getSplit().getParent() == shard.getNumber())
+                .filter(
+                    child -> child.hasSplit() && child.getSplit().getParent() == shard.getNumber())
                 .count();
   }
 

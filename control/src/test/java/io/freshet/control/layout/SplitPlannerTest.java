@@ -1,5 +1,4 @@
 package io.freshet.control.layout;
-import io.freshet.control.wire.Split;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.freshet.control.wire.Heartbeat;
 import io.freshet.control.wire.Policy;
 import io.freshet.control.wire.Shard;
 import io.freshet.control.wire.ShardReport;
+import io.freshet.control.wire.Split;
 import io.freshet.control.wire.StoredLayout;
 import io.freshet.model.config.Configuration;
 import java.io.IOException;

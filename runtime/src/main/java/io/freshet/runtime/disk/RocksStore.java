@@ -1,5 +1,4 @@
 package io.freshet.runtime.disk;
-import java.util.SortedMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;

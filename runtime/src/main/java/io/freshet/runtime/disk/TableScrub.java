@@ -37,7 +37,9 @@ final class TableScrub {
     return table.size();
   }
 
-  /** Verifies the file of this name, if it is one of the store's tables now. Any thread may call. */
+  /**
+   * Verifies the file of this name, if it is one of the store's tables now. Any thread may call.
+   */
   void verify(String name) throws RocksDBException {
     for (LiveFileMetaData table : database.getLiveFilesMetaData()) {
       if (table.fileName().equals("/" + name)) {

@@ -159,7 +159,7 @@ final class OfferedFiles implements IndexFiles.Source {
 
   private void checkOpen() throws IOException {
     if (!indexIsOpen.getAsBoolean()) {
-      throw new IOException("the index has been closed");
+      throw new IOException("the index has been closed or replaced");
     }
   }
 

@@ -8,6 +8,8 @@ import io.freshet.model.config.Configuration;
 import io.freshet.runtime.disk.PageCache;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.index.records.EntryCheck;
+import io.freshet.search.index.upkeep.Job;
+import io.freshet.search.index.upkeep.NamedFiles;
 import io.freshet.search.index.upkeep.NewFile;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,6 +52,12 @@ final class ReceivedFiles implements IndexFiles.Target {
 
   /** The whole files in subfolders. The others are replaced in each round, at its end. */
   private final Map<String, Long> sizes = new TreeMap<>();
+
+  /** The files that the last whole round's checkpoint names, with their sizes then. */
+  private final Map<String, Long> whole = new TreeMap<>();
+
+  /** Rises whenever those stop being true. */
+  private final AtomicLong states = new AtomicLong();
 
   private final Set<String> ofRound = new TreeSet<>();
   private final Queue<Path> cachedRecords = new ArrayDeque<>();
@@ -136,10 +144,10 @@ final class ReceivedFiles implements IndexFiles.Target {
   }
 
   private void finishFile() throws IOException {
-    OutputStream whole = file;
+    OutputStream ended = file;
     file = null;
-    if (whole != null) {
-      whole.close();
+    if (ended != null) {
+      ended.close();
       check.end();
       if (!isAtTheTop(name)) {
         putInPlace(name);
@@ -161,7 +169,7 @@ final class ReceivedFiles implements IndexFiles.Target {
   public void end() {
     unchecked(() -> {
       finishFile();
-      sequence = 0;
+      forgetTheState();
       for (String path : ofRound) {
         if (isAtTheTop(path)) {
           putInPlace(path);
@@ -174,9 +182,37 @@ final class ReceivedFiles implements IndexFiles.Target {
                 .filter(found -> !ofRound.contains(incoming.relativize(found).toString()))
                 .toArray(Path[]::new));
       }
+      ofRound.remove(CheckpointFile.NAME);
+      for (String path : ofRound) {
+        whole.put(path, Files.size(placeOf(path)));
+      }
       ofRound.clear();
       sequence = sequenceOfRound;
     });
+  }
+
+  private void forgetTheState() {
+    states.incrementAndGet();
+    whole.clear();
+    sequence = 0;
+  }
+
+  @Override
+  public IndexFiles.Source offer() {
+    long offered = states.get();
+    NamedFiles files = new NamedFiles();
+    whole.forEach((path, size) -> files.add(incoming.resolve(path), size));
+    Job<byte[]> checkpoint =
+        Job.start(Runnable::run, () -> Files.readAllBytes(incoming.resolve(CheckpointFile.NAME)));
+    return new OfferedFiles(
+        incoming,
+        origin,
+        new OfferedFiles.Checkpoint(0, sequence, files, checkpoint),
+        /* heldBytes= */ 0,
+        /* cachedBytes= */ 0,
+        () -> states.get() == offered,
+        () -> {},
+        _ -> {});
   }
 
   private void dropUnfinished() throws IOException {
@@ -247,7 +283,7 @@ final class ReceivedFiles implements IndexFiles.Target {
     IOUtils.closeWhileHandlingException(file);
     file = null;
     origin = 0;
-    sequence = 0;
+    forgetTheState();
     sizes.clear();
     ofRound.clear();
     cachedRecords.clear();

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.replica.wire.Publication;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,12 +80,27 @@ final class Collecting {
     return target == null ? 0 : target.sequence();
   }
 
-  /** Begins a round if one is due. */
-  void follow(NodeId presentBuilder, long cut) {
-    builder = presentBuilder;
-    if (step.isDone() && cut > sequence() && env.loop().nanoTime() - dueNanos >= 0) {
-      step = round(presentBuilder);
+  /** Begins a round if one is due. An idle builder still merges, so they go on. */
+  void follow(Publication rest) {
+    builder = new NodeId(rest.getBuilder());
+    if (step.isDone()
+        && !rest.getCollectsFrom().isEmpty()
+        && env.loop().nanoTime() - dueNanos >= 0) {
+      step = round(new NodeId(rest.getCollectsFrom()));
     }
+  }
+
+  CompletableFuture<IndexFiles.Source> offer() {
+    IndexFiles.Target files = target;
+    return Futures.supply(
+        env.loop(),
+        worker,
+        () -> {
+          if (files == null || files.sequence() == 0) {
+            throw new UnavailableException("it has no whole round yet");
+          }
+          return files.offer();
+        });
   }
 
   private CompletableFuture<Boolean> round(NodeId from) {
@@ -91,7 +108,9 @@ final class Collecting {
       return completedFuture(false);
     }
     return new FileFetch(env, from, worker, target, wanted)
-        .run(shard, index, /* reserves= */ false)
+        .run(
+            FileFetch.request(shard, index).setCollected(!from.equals(builder)),
+            /* reserves= */ false)
         .handle((sent, failure) -> {
           dueNanos = env.loop().nanoTime() + BETWEEN_ROUNDS.toNanos() / (failure == null ? 1 : 4);
           if (failure == null) {

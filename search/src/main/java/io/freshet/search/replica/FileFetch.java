@@ -65,13 +65,17 @@ final class FileFetch {
     dueNanos = loop.nanoTime();
   }
 
+  static FilesRequest.Builder request(int shard, long index) {
+    return FilesRequest.newBuilder().setShard(shard).setIndex(index);
+  }
+
   /**
    * Completes with the number of bytes that were sent, once the target has them all.
    *
    * @param reserves false if the replica keeps the index's memory free already
    */
-  CompletableFuture<Long> run(int shard, long index, boolean reserves) {
-    request.setShard(shard).setIndex(index).setCopy(loop.random().nextLong());
+  CompletableFuture<Long> run(FilesRequest.Builder files, boolean reserves) {
+    request.mergeFrom(files.build()).setCopy(loop.random().nextLong());
     then(
         Futures.supply(loop, writer, target::holding),
         held ->

@@ -1,14 +1,16 @@
 package io.freshet.search.replica;
-import io.freshet.search.replica.wire.Publication;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.ShardIndex;
+import io.freshet.search.replica.wire.Publication;
 import io.freshet.search.replica.wire.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +111,7 @@ final class HeadStart {
           collecting != null
               ? collecting
               : new Collecting(env, shard, index, indexes, worker, wanted);
-      collecting.follow(new NodeId(rest.getCollectsFrom()), rest.getCut());
+      collecting.follow(rest);
     } else if (wouldBeatAScan(state, rest.getCut()) || isOutgrown(state, rest)) {
       underWay = true;
       var _ = replica.rebuild(/* keepFiles= */ false).whenComplete((_, _) -> underWay = false);
@@ -119,6 +121,13 @@ final class HeadStart {
   private static boolean isOutgrown(ReplicaState own, Publication rest) {
     return rest.getCut() > own.getNewest()
         && (rest.getRestsForBytes() >> 20) >= 2 * own.getHeldMebibytes();
+  }
+
+  /** Fails unless it has collected a whole round. */
+  CompletableFuture<IndexFiles.Source> offerCollected() {
+    return collecting == null
+        ? failedFuture(new UnavailableException("it collects no files"))
+        : collecting.offer();
   }
 
   /** The sequence of the files that it has collected; 0 if it has none. */
@@ -216,7 +225,7 @@ final class HeadStart {
   private CompletableFuture<String> fetch(
       NodeId peer, IndexFiles.Target target, BooleanSupplier wanted) {
     return new FileFetch(env, peer, worker, target, wanted)
-        .run(shard, index, /* reserves= */ true)
+        .run(FileFetch.request(shard, index), /* reserves= */ true)
         .thenApply(bytes -> "%d MiB of files of %s".formatted(bytes >> 20, peer));
   }
 

@@ -341,7 +341,7 @@ public final class SearchReplicas implements Views {
         report(shard, !lag.isFarBehind());
       } else if (publication.hasRestsForBytes()) {
         headStart.allowAgain();
-        if (!publication.getCollectsFrom().isEmpty()) {
+        if (!publication.getBuilder().isEmpty()) {
           headStart.collect(replica, state, publication, wanted);
         }
         report(shard, false);
@@ -395,7 +395,9 @@ public final class SearchReplicas implements Views {
     if (closed || replica == null) {
       return failedFuture(new UnavailableException("it has no such replica"));
     }
-    return replica.offerFiles();
+    return request.getCollected()
+        ? requireNonNull(headStarts.get(key)).offerCollected()
+        : replica.offerFiles();
   }
 
   private void report(int shard, boolean isReady) {

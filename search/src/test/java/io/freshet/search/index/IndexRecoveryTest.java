@@ -121,7 +121,8 @@ class IndexRecoveryTest {
     int keptFiles = 0;
     long collected = 0;
     ShardIndex index = node.open(root.resolve("source"));
-    try (IndexFiles.Target target = new ReceivedFiles(folder)) {
+    try (IndexFiles.Target target = new ReceivedFiles(folder);
+        IndexFiles.Target third = new ReceivedFiles(root.resolve("third"))) {
       for (int round = 0; round < 12; round++) {
         boolean isAnew = round == 0 || round == 4;
         if (isAnew) {
@@ -150,13 +151,24 @@ class IndexRecoveryTest {
             pieces.stream().limit(random.nextInt(1, pieces.size() + 1)).forEach(target::write);
           }
         }
-        assertThat(target.sequence()).isEqualTo(collected);
+        try (IndexFiles.Source passedOn = target.offer()) {
+          third.begin(passedOn.begin(third.holding()));
+          Stream.generate(passedOn::next).takeWhile(Objects::nonNull).forEach(third::write);
+          third.end();
+        }
+        assertThat(List.of(target.sequence(), third.sequence())).containsOnly(collected);
       }
+      third.install();
       target.install();
     } finally {
       index.close();
     }
     assertThat(keptFiles).isPositive();
+    try (ShardIndex third = new SteppedNode(random, TINY_HEAP).open(root.resolve("third"))) {
+      SearchView view = (SearchView) third.openView();
+      new ViewCheck(view, history.get(collected)).run(shard);
+      view.release();
+    }
     try (ShardIndex copy = new SteppedNode(random, TINY_HEAP).open(folder)) {
       assertThat(copy.progress().oldest()).isEqualTo(collected);
       SearchView view = (SearchView) copy.openView();

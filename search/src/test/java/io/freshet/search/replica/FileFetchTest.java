@@ -47,6 +47,11 @@ class FileFetchTest {
     public void end() {}
 
     @Override
+    public IndexFiles.Source offer() {
+      return new Pieces();
+    }
+
+    @Override
     public long sequence() {
       return 0;
     }
@@ -71,7 +76,7 @@ class FileFetchTest {
             .mapToObj(shard ->
                 new FileFetch(
                         env, peer.self(), env.workers().serial("index"), new Pieces(), () -> true)
-                    .run(shard, 0, /* reserves= */ true))
+                    .run(FileFetch.request(shard, 0), /* reserves= */ true))
             .toList();
 
     assertThat(copies).map(world::await).containsOnly((long) PIECES);

@@ -215,7 +215,9 @@ public final class ShardLeader {
   /** A new assembler names none at first, which must not make the builder fetch the store. */
   private void spareTheBuilder(String address) {
     Configuration current = configuration();
-    if (current == null || !current.restoring().isFirstLoad()) {
+    if (current == null
+        || !current.restoring().isFirstLoad()
+        || load.seemsOver(env.loop().nanoTime())) {
       replica.leaveOut(null);
     } else if (!address.isEmpty()) {
       replica.leaveOut(new NodeId(address));

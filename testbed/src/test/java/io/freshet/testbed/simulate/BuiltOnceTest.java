@@ -1,32 +1,19 @@
 package io.freshet.testbed.simulate;
-import org.junit.jupiter.params.provider.ValueSource;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.model.Change;
-import io.freshet.model.Fence;
-import io.freshet.model.ItemId;
-import io.freshet.model.Outcome;
-import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
-import io.freshet.search.query.ItemLookup;
-import io.freshet.search.replica.SearchReplicas;
 import io.freshet.simulation.SimulatedNode;
-import io.freshet.simulation.World;
-import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One replica builds an index that nobody searches yet, and the others take its files. */
 class BuiltOnceTest extends SimulatedLoad {
@@ -110,7 +97,20 @@ class BuiltOnceTest extends SimulatedLoad {
     simulation.await(() -> Optional.of("the load stands").filter(_ -> seen <= loadedBefore));
 
     // The last round is at most 20 s old.
-    assertThat(records.sum() - indexedBefore - (loaded - loadedBefore)).isLessThan(loadedBefore / 2);
+    assertThat(records.sum() - indexedBefore - (loaded - loadedBefore))
+        .isLessThan(loadedBefore / 2);
+    finishTheClosedLoad();
+  }
+
+  @Test
+  void shardWhoseLoadIsOverMakesItsStoresWholeAndPassesItsFilesOn() {
+    beginTheLoad(Restoring.BUILDING_ONCE);
+    loads = false;
+    simulation.await(
+        () -> copiesBehind().stream().filter(copy -> copy.contains("staging copy")).findAny());
+    simulation.await(() -> Optional.of("nothing was passed on").filter(_ -> relays.sum() == 0));
+
+    assertThat(installs.sum()).isZero();
     finishTheClosedLoad();
   }
 
@@ -171,8 +171,9 @@ class BuiltOnceTest extends SimulatedLoad {
     world.runFor(Duration.ofSeconds(30));
     cluster.machines().forEach(machine -> cluster.slowIndexDown(machine, Duration.ZERO));
     simulation.heal();
-    simulation.await(
-        () -> Optional.of("one shard").filter(_ -> cluster.map() == null || cluster.map().shards().size() < 2));
+    simulation.await(() ->
+        Optional.of("one shard")
+            .filter(_ -> cluster.map() == null || cluster.map().shards().size() < 2));
     if (mishap == Mishap.NONE) {
       assertThat(installs.intValue() - filesBefore).isEqualTo(2);
     }

@@ -1,5 +1,6 @@
 package io.freshet.testbed.simulate;
-import java.util.concurrent.atomic.LongAdder;
+
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multimap;
 import io.freshet.model.ByteReader;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Simulated indexes that give and take files. Each round sends all of them. */
@@ -24,16 +26,17 @@ final class CopyableIndexes implements ShardIndex.Factory {
   /**
    * @param records counts those that were applied
    * @param installs counts the starts from files
+   * @param relays counts the offers of collected files
    * @param bytesARecord the memory that an open index claims for each that it has applied
    */
-  record Meter(LongAdder records, LongAdder installs, long bytesARecord) {}
+  record Meter(LongAdder records, LongAdder installs, LongAdder relays, long bytesARecord) {}
 
   private final Meter meter;
   private final ShardIndex.Factory plain;
   private final Disk disk;
 
   CopyableIndexes(ShardIndex.Factory plain, Environment env) {
-    this(plain, env, new Meter(new LongAdder(), new LongAdder(), 0));
+    this(plain, env, new Meter(new LongAdder(), new LongAdder(), new LongAdder(), 0));
   }
 
   CopyableIndexes(ShardIndex.Factory plain, Environment env, Meter meter) {
@@ -92,6 +95,12 @@ final class CopyableIndexes implements ShardIndex.Factory {
       }
 
       @Override
+      public IndexFiles.Source offer() {
+        meter.relays.increment();
+        return sourceOf(entries, sequence);
+      }
+
+      @Override
       public long sequence() {
         return sequence;
       }
@@ -118,6 +127,32 @@ final class CopyableIndexes implements ShardIndex.Factory {
     };
   }
 
+  private static IndexFiles.Source sourceOf(List<KeyValueStore.Write> entries, long sequence) {
+    Deque<ByteWriter> pieces = new ArrayDeque<>();
+    for (KeyValueStore.Write entry : entries) {
+      if (pieces.isEmpty() || pieces.getLast().size() > 16 << 10) {
+        pieces.add(new ByteWriter(0));
+      }
+      pieces.getLast().sized(entry.key()).sized(requireNonNull(entry.value()));
+    }
+    return new IndexFiles.Source() {
+      @Override
+      public IndexFiles.Round begin(IndexFiles.Holding receiver) {
+        return new IndexFiles.Round(0, 0, sequence, List.of());
+      }
+
+      @Override
+      public IndexFiles.@Nullable Piece next() {
+        return pieces.isEmpty()
+            ? null
+            : new IndexFiles.Piece("entries", 0, pieces.remove().toByteArray());
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   private record Offering(StoreIndex index, Meter meter, LongAdder applied) implements ShardIndex {
     @Override
     public long heldBytes() {
@@ -126,31 +161,9 @@ final class CopyableIndexes implements ShardIndex.Factory {
 
     @Override
     public IndexFiles.Source offerFiles() {
-      Deque<ByteWriter> pieces = new ArrayDeque<>();
-      index.scan((key, value) -> {
-        if (pieces.isEmpty() || pieces.getLast().size() > 16 << 10) {
-          pieces.add(new ByteWriter(0));
-        }
-        pieces.getLast().sized(key).sized(value);
-        return true;
-      });
-      long sequence = index.progress().oldest();
-      return new IndexFiles.Source() {
-        @Override
-        public IndexFiles.Round begin(IndexFiles.Holding receiver) {
-          return new IndexFiles.Round(0, 0, sequence, List.of());
-        }
-
-        @Override
-        public IndexFiles.@Nullable Piece next() {
-          return pieces.isEmpty()
-              ? null
-              : new IndexFiles.Piece("entries", 0, pieces.remove().toByteArray());
-        }
-
-        @Override
-        public void close() {}
-      };
+      List<KeyValueStore.Write> entries = new ArrayList<>();
+      index.scan((key, value) -> entries.add(new KeyValueStore.Write(key, value)));
+      return sourceOf(entries, index.progress().oldest());
     }
 
     @Override

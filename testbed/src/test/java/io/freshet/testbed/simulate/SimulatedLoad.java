@@ -1,6 +1,4 @@
 package io.freshet.testbed.simulate;
-import java.util.BitSet;
-import java.util.concurrent.atomic.LongAdder;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,15 +17,11 @@ import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A load into three simulated nodes. A viewer checks all along that no item which it has seen goes
@@ -49,6 +43,7 @@ abstract class SimulatedLoad {
   final LongAdder records = new LongAdder();
 
   final LongAdder installs = new LongAdder();
+  final LongAdder relays = new LongAdder();
 
   /** The memory that an index says it takes. */
   long bytesARecord;
@@ -126,7 +121,9 @@ abstract class SimulatedLoad {
   }
 
   void beginTheLoad(Restoring step) {
-    cluster.wrapIndexes((plain, env) -> new CopyableIndexes(plain, env, new CopyableIndexes.Meter(records, installs, bytesARecord)));
+    cluster.wrapIndexes((plain, env) ->
+        new CopyableIndexes(
+            plain, env, new CopyableIndexes.Meter(records, installs, relays, bytesARecord)));
     simulation.bootQuietly();
     world.runFor(Duration.ofSeconds(3));
     if (step != Restoring.NO) {
@@ -147,15 +144,18 @@ abstract class SimulatedLoad {
     simulation.await(() -> simulation.health.replicaBehind(head));
     for (SimulatedNode machine : cluster.machines()) {
       BitSet held = new BitSet();
-      head.sequences().forEach((shard, sequence) -> {
-        var view =
-            requireNonNull(
-                requireNonNull(cluster.nodeOn(machine))
-                    .views()
-                    .acquire(shard, configuration().index(), sequence));
-        IntStream.range(0, loaded).filter(item -> view.get(id(item)) != null).forEach(held::set);
-        view.release();
-      });
+      head.sequences()
+          .forEach((shard, sequence) -> {
+            var view =
+                requireNonNull(
+                    requireNonNull(cluster.nodeOn(machine))
+                        .views()
+                        .acquire(shard, configuration().index(), sequence));
+            IntStream.range(0, loaded)
+                .filter(item -> view.get(id(item)) != null)
+                .forEach(held::set);
+            view.release();
+          });
       assertThat(held.cardinality()).isEqualTo(loaded);
     }
     cluster.machines().forEach(cluster::checkHandlers);

@@ -1,30 +1,15 @@
 package io.freshet.testbed.simulate;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.model.Change;
-import io.freshet.model.Fence;
-import io.freshet.model.ItemId;
-import io.freshet.model.Outcome;
 import io.freshet.model.Version;
-import io.freshet.model.config.Configuration;
-import io.freshet.model.config.Restoring;
-import io.freshet.search.query.ItemLookup;
-import io.freshet.search.replica.SearchReplicas;
 import io.freshet.simulation.SimulatedNode;
-import io.freshet.simulation.World;
 import io.freshet.staging.Origin;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Two search copies hold a shard's cut, in its first load too. */
@@ -153,5 +138,4 @@ class TwoCopiesTest extends SimulatedLoad {
     beginTheLoad();
     followers().forEach(machine -> cluster.slowIndexDown(machine, generation));
   }
-
 }

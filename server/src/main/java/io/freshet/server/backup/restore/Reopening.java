@@ -1,5 +1,4 @@
 package io.freshet.server.backup.restore;
-import java.util.List;
 
 import com.google.common.base.Stopwatch;
 import io.freshet.server.backup.job.JobAttempt;
@@ -9,6 +8,7 @@ import io.freshet.sources.support.Task;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
