@@ -121,7 +121,7 @@ public final class QueryCoordinator {
     }
 
     SearchResult toResult(OpenQuery<?> query) {
-      return SearchResult.of(request, timedBy(query).page);
+      return SearchResult.of(request, LateCosines.finish(request, timedBy(query).page));
     }
   }
 
@@ -231,11 +231,12 @@ public final class QueryCoordinator {
     return refusing(configuration -> {
       // A refusal should cost next to nothing, so it comes before the parsing.
       Ticket early = body.path("filter").has("id") ? null : admission.admit(body, sight.reader());
-      SearchRequest request =
+      SearchRequest asked =
           sight
               .read(body, configuration, present.getAsLong())
-              .requireLevel(environment.level().current())
-              .heldIn(memory);
+              .requireLevel(environment.level().current());
+      SearchRequest request =
+          LateCosines.applyTo(asked, requireNonNull(cluster.map())).heldIn(memory);
       Ticket ticket =
           early == null && ShardsInPlay.namedItems(request.search()).isEmpty()
               ? admission.admit(body, sight.reader())

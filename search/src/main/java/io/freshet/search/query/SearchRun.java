@@ -265,10 +265,17 @@ final class SearchRun {
 
   private CompletableFuture<Page> fetchHits(Gathered ranked, List<RankedItem> all) {
     int before = Rankings.before(request, all);
-    int end = Math.min(all.size(), before + request.limit());
+    int end =
+        LateCosines.areFor(request)
+            ? LateCosines.contenders(request, all)
+            : Math.min(all.size(), before + request.limit());
     if (end - before < request.limit() && all.size() == request.search().getDepth()) {
       // Since the page before, further hits have come in above its end.
       request = request.deeper();
+      return scatter(request.search()).askThroughRelays(shards).thenCompose(this::fetchPage);
+    }
+    if (LateCosines.areFor(request) && end == request.search().getDepth()) {
+      request = LateCosines.byExactCosines(request);
       return scatter(request.search()).askThroughRelays(shards).thenCompose(this::fetchPage);
     }
     List<RankedItem> hits = all.subList(before, end);

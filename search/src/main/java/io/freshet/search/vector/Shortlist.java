@@ -41,8 +41,12 @@ final class Shortlist {
     this.boosting = boosting;
     this.target = target;
     this.wanted = wanted;
-    this.rounding = ROUNDING_STEPS * target.scale();
+    this.rounding = roundingOf(target);
     this.best = new FloatHeap(wanted);
+  }
+
+  static float roundingOf(Code target) {
+    return ROUNDING_STEPS * target.scale();
   }
 
   void raiseTo(float score) {

@@ -121,6 +121,11 @@ public final class VectorScan {
     sketches = ScanRoom.ofThisThread().sketches(kind.width());
   }
 
+  /** How far a candidate's score is very unlikely to be from its exact cosine with a vector. */
+  public static float rounding(float[] vector) {
+    return Shortlist.roundingOf(requireNonNull(Code.of(vector)));
+  }
+
   /**
    * @param sections as bits; the sieve accepts no item of any other
    */

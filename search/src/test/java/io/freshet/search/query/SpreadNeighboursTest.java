@@ -54,6 +54,42 @@ class SpreadNeighboursTest {
     }
   }
 
+  /** Ids alone need no fetch, so their shards take the exact cosines themselves. */
+  @Test
+  void cosinesFromTheFetchGiveThePageOfCosinesFromTheShards(@TempDir Path folder) {
+    try (TestCluster cluster = new TestCluster(3, folder, NODES, NODES, 1)) {
+      IntStream.range(0, 3000).forEach(item -> vectors.put("i" + item, near(new float[32], 1)));
+      List<float[]> targets = new ArrayList<>();
+      for (int copies : new int[] {3, 12, 16, 23, 24, 25, 200}) {
+        float[] centre = near(new float[32], 1);
+        targets.add(near(centre, 0.3f));
+        // No code tells these apart, and some are equal.
+        for (int copy = 0; copy < copies; copy++) {
+          vectors.put(copies + "-" + copy, near(centre, copy % 4 == 0 ? 0 : 0.002f));
+        }
+      }
+      IntStream.range(0, 40).forEach(_ -> targets.add(near(new float[32], 1)));
+      cluster.commit(
+          vectors.keySet().stream()
+              .map(id ->
+                  cluster.record(
+                      id, Map.of("embedding.vector", vectors.get(id), "catalog.title", id)))
+              .toList());
+
+      for (float[] target : targets) {
+        String request =
+            "{'fields':%%s,'vector':{'field':'embedding.vector','values':%s}}"
+                .formatted(Arrays.toString(target));
+        JsonNode late = cluster.search(request.formatted("['catalog.title']"));
+        JsonNode early = cluster.search(request.formatted("[]"));
+
+        assertThat(ids(late)).hasSize(10).isEqualTo(ids(early));
+        assertThat(late.findValues("score")).isEqualTo(early.findValues("score"));
+        assertThat(late.findValues("vector")).isEmpty();
+      }
+    }
+  }
+
   @Test
   void pagesOfWordsWithAVectorFitTogether(@TempDir Path folder) {
     try (TestCluster cluster = new TestCluster(3, folder, 1, 1, 1, 64 << 20)) {

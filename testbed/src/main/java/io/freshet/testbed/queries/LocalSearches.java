@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.IndexView;
+import io.freshet.search.query.LateCosines;
 import io.freshet.search.query.Shares;
 import io.freshet.search.query.execute.Deadline;
 import io.freshet.search.query.execute.NodeSearch;
@@ -57,7 +58,8 @@ public final class LocalSearches {
   /** What a gateway would first ask of a node that has this share of the items. */
   Search callFor(JsonNode body, double share, SortedMap<Integer, IndexView> views)
       throws IOException {
-    return Shares.narrow(scored(parse(body).search(), views), share);
+    SearchRequest request = share < 1 ? LateCosines.applyTo(parse(body)) : parse(body);
+    return Shares.narrow(scored(request.search(), views), share);
   }
 
   private SearchRequest parse(JsonNode body) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the visible items nearest to a vector, and ranks them by their exact cosines, times any
- * boosts.
+ * boosts, or else by their codes if the search says so.
  */
 final class Neighbours {
   /** With this margin, a node is asked again in about one search in three hundred. */
@@ -61,15 +61,20 @@ final class Neighbours {
     this.deadline = shards.deadline();
     this.near = search.getVector();
     this.field = Segment.ref(near.getField());
-    this.target = new float[near.getValuesCount()];
-    for (int i = 0; i < target.length; i++) {
-      target[i] = near.getValues(i);
-    }
+    this.target = valuesOf(near);
     this.wanted = search.getDepth();
     this.isFused = search.getWords().getWantedCount() > 0;
     this.top = new TopHits(wanted, PageCursor.getDefaultInstance(), shards.memory());
     boolean isBoosted = !isFused && search.getBoostsCount() + search.getFilterBoostsCount() > 0;
     this.boosts = isBoosted ? new Boosts(search, shards, conditions.filters) : null;
+  }
+
+  static float[] valuesOf(NearVector near) {
+    float[] values = new float[near.getValuesCount()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = near.getValues(i);
+    }
+    return values;
   }
 
   void addTo(QueryReply.Builder reply) throws IOException {
@@ -112,8 +117,20 @@ final class Neighbours {
       double accepted = filter.estimate(shards.segments());
       scan.stayWithin(slots -> reach(accepted / slots));
     }
-    offer(scan.bestFirst(), boosting);
+    if (near.getByCodes()) {
+      scan.bestFirst().forEach(this::offerByCode);
+    } else {
+      offer(scan.bestFirst(), boosting);
+    }
     return scan.floor();
+  }
+
+  private void offerByCode(Candidate candidate) {
+    if (candidate.score() >= top.worstScore()) {
+      SearchView view = view(candidate.source());
+      int hash = (int) view.hashes().get(candidate.ordinal());
+      top.offerScored(candidate.score(), hash, candidate.source(), view, candidate.ordinal());
+    }
   }
 
   private void offer(List<Candidate> candidates, Boosting boosting) {
@@ -131,7 +148,7 @@ final class Neighbours {
       int shard = candidates.get(at).source();
       int ordinal = candidates.get(at).ordinal();
       SearchView view = view(shard);
-      float cosine = cosine(values.get(at).get());
+      float cosine = cosine(values.get(at).get(), field, target);
       if (search.getExplain() || search.hasRerank()) {
         cosines.put(shard, ordinal, cosine);
       }
@@ -233,7 +250,7 @@ final class Neighbours {
   }
 
   /** In doubles, since the squares of very small or very large floats leave their range. */
-  private float cosine(Fields group) {
+  static float cosine(Fields group, FieldRef field, float[] target) {
     float[] vector = (float[]) requireNonNull(group.get(field.field()));
     double product = 0;
     double ownSquares = 0;

@@ -9,6 +9,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.Row;
+import io.freshet.model.config.FieldRef;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.records.LargeReads;
@@ -47,6 +48,9 @@ public final class RecordFetcher {
     this.deadline = deadline;
     this.marker = new Marker(fetch.getMarkingsList());
     fetch.getMarkingsList().forEach(one -> neededGroups.set(one.getField().getField().getGroup()));
+    if (fetch.hasNear()) {
+      neededGroups.set(fetch.getNear().getField().getGroup());
+    }
     this.highlighter = fetch.hasHighlight() ? new Highlighter(fetch.getHighlight()) : null;
     for (FieldId field : fetch.getChosen().getFieldsList()) {
       chosen.computeIfAbsent(field.getGroup(), _ -> new BitSet()).set(field.getField());
@@ -148,6 +152,11 @@ public final class RecordFetcher {
                   case HIDDEN -> FetchedItem.State.HIDDEN;
                   case DELETED -> FetchedItem.State.DELETED;
                 });
+    if (fetch.hasNear()) {
+      FieldRef field = Segment.ref(fetch.getNear().getField());
+      Fields group = requireNonNull(record.row().cell(field.group()).fields());
+      item.setCosine(Neighbours.cosine(group, field, Neighbours.valuesOf(fetch.getNear())));
+    }
     if (highlighter != null) {
       item.addAllHighlights(highlighter.highlight(record.row()));
     }

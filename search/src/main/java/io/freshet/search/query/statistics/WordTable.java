@@ -18,12 +18,22 @@ import java.util.function.Predicate;
 
 /** One table of statistics, ready for looking words up. Any thread may call. */
 public final class WordTable {
+  private static final int SLOTS_PER_WORD = 4;
+  private static final int NO_WORD = -1;
+  private static final int SPREAD = 0x9E3779B9;
+
   /** It takes all words for equally rare. */
   static final WordTable EMPTY = new WordTable(WordCounts.getDefaultInstance());
 
   private final String[] words;
   private final long[] counts;
   private final long items;
+
+  /**
+   * A hint of where a word lies, by its hash; the last of those that share a slot. A search of the
+   * words misses the cache at most of its steps.
+   */
+  private final int[] placesByHash;
 
   /** What a word that is not listed is taken to have. */
   private final long unlisted;
@@ -33,6 +43,11 @@ public final class WordTable {
   public WordTable(WordCounts table) {
     words = table.getWordsList().toArray(String[]::new);
     counts = Longs.toArray(table.getCountsList());
+    placesByHash = new int[SLOTS_PER_WORD * Math.max(1, words.length)];
+    Arrays.fill(placesByHash, NO_WORD);
+    for (int place = 0; place < words.length; place++) {
+      placesByHash[slotOf(words[place])] = place;
+    }
     items = Math.max(1, table.getItems());
     unlisted = Math.max(1, table.getUnlisted() / 2);
     Census.addLengths(table, lengths);
@@ -100,8 +115,15 @@ public final class WordTable {
   }
 
   private long count(String word) {
-    int index = Arrays.binarySearch(words, word);
+    int hint = placesByHash[slotOf(word)];
+    int index =
+        hint == NO_WORD || words[hint].equals(word) ? hint : Arrays.binarySearch(words, word);
     return index < 0 ? unlisted : Math.max(unlisted, counts[index]);
+  }
+
+  private int slotOf(String word) {
+    long hash = Integer.toUnsignedLong(word.hashCode() * SPREAD);
+    return (int) ((hash * placesByHash.length) >>> Integer.SIZE);
   }
 
   /** A mistyped or unfinished word most likely stands for the commonest that is like it. */
