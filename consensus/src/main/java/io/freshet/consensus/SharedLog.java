@@ -112,7 +112,7 @@ final class SharedLog {
     this.limits = limits;
     this.files = new SegmentFiles(env.disk());
     this.receipts = new Receipts(env.disk());
-    this.worker = new DiskWorker(env, "raft-log");
+    this.worker = new DiskWorker(env.loop(), env.workers().prompt("raft-log"));
     this.sweeper = new SegmentSweeper(env, files, receipts);
     this.setAside = new SetAsideLogs(env.disk());
     this.hasSetAside = setAside.exist();

@@ -8,6 +8,14 @@ public interface Workers {
   /** A new executor that runs its tasks one at a time, in order. They may block on the disk. */
   Executor serial(String name);
 
+  /**
+   * The same for short tasks that every change waits for. They get a core as soon as searches do,
+   * where the system allows it.
+   */
+  default Executor prompt(String name) {
+    return serial(name);
+  }
+
   /** Does some of a worker's task with a larger share of busy cores, where the system allows it. */
   default <T> T hurry(Supplier<T> work) {
     return work.get();

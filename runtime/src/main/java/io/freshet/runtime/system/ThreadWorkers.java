@@ -25,6 +25,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final CpuShare cpuShare = new CpuShare();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
+  private final ExecutorService prompt = Executors.newCachedThreadPool(brisk(threads("prompt")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
   private final ExecutorService queries =
       Executors.newFixedThreadPool(
@@ -40,6 +41,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor serial(String name) {
     return guarded(name, MoreExecutors.newSequentialExecutor(blocking));
+  }
+
+  @Override
+  public Executor prompt(String name) {
+    return guarded(name, MoreExecutors.newSequentialExecutor(prompt));
   }
 
   @Override
@@ -92,6 +98,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
+    MoreExecutors.shutdownAndAwaitTermination(prompt, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
   }
 
@@ -111,6 +118,14 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     } catch (RuntimeException | Error failure) {
       loop.fail(new IllegalStateException("the worker " + name + " failed: " + failure, failure));
     }
+  }
+
+  private static ThreadFactory brisk(ThreadFactory threads) {
+    return work ->
+        threads.newThread(() -> {
+          var _ = ThreadPriority.BRISK.take();
+          work.run();
+        });
   }
 
   private static ThreadFactory threads(String kind) {

@@ -77,7 +77,7 @@ final class ReadAhead {
     this.rows = rows;
     this.budgetBytes = budgetBytes;
     this.workers =
-        Stream.generate(() -> env.workers().serial("staging-read")).limit(WORKERS).toList();
+        Stream.generate(() -> env.workers().prompt("staging-read")).limit(WORKERS).toList();
   }
 
   /** It is complete already if nothing is missing. A store that fails will again when used. */
