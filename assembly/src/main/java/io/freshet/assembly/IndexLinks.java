@@ -3,30 +3,26 @@ package io.freshet.assembly;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
 import io.freshet.assembly.wire.BuildStanding;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.wire.Split;
-import io.freshet.model.ByteReader;
 import io.freshet.model.ItemId;
-import io.freshet.model.ItemRecord;
-import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Restoring;
 import io.freshet.runtime.Environment;
+import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.memory.HeapShare;
-import io.freshet.search.replica.RecordBatch;
 import io.freshet.search.replica.wire.Generation;
 import io.freshet.staging.wire.FetchReply;
 import io.freshet.staging.wire.FetchRequest;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -58,6 +54,10 @@ final class IndexLinks {
   private final SortedMap<NodeId, ReplicaLink> links = new TreeMap<>();
   private List<String> misfits = List.of();
   private final BuilderChoice builders = new BuilderChoice();
+
+  /** A page's records would hold the loop, and so the node's searches, for tens of milliseconds. */
+  private final Executor pageBuilder;
+
   private @Nullable SharedScan shared;
   private boolean isLoading;
 
@@ -67,6 +67,7 @@ final class IndexLinks {
     this.cluster = cluster;
     this.shard = shard;
     this.index = index;
+    this.pageBuilder = env.workers().serial("assembly-pages");
   }
 
   void follow(List<NodeId> replicas, Function<NodeId, ReplicaLink> link) {
@@ -214,9 +215,14 @@ final class IndexLinks {
   private CompletableFuture<@Nullable ScanPage> readPage(FetchRequest.Builder request) {
     return source
         .catchUp(request)
-        .thenApply(reply -> {
-          Generation.Builder records = build(request.getAfter(), reply);
-          return records == null ? null : new ScanPage(records.build(), reply.getNext());
+        .thenCompose(reply -> {
+          Configuration present = configuration();
+          return Futures.supply(
+              env.loop(), pageBuilder, () -> Built.of(present, index, request.getAfter(), reply));
+        })
+        .thenApply(built -> {
+          Generation.Builder records = take(built);
+          return records == null ? null : new ScanPage(records.build(), built.next());
         });
   }
 
@@ -250,39 +256,12 @@ final class IndexLinks {
    * past those rows, so an index that is whole holds every value.
    */
   Generation.@Nullable Builder build(long after, FetchReply reply) {
-    Configuration configuration = configuration().ofIndex(index);
-    if (configuration == null || !isKnownTo(reply)) {
-      return null;
-    }
-    Misfits found = isBeingBuilt() ? new Misfits(configuration(), configuration) : null;
-    RecordBuilder builder = new RecordBuilder(configuration);
-    // A second index starts with the records of the one that serves.
-    RecordBuilder served = isBeingBuilt() && after == 0 ? new RecordBuilder(configuration()) : null;
-    BitSet asServed = new BitSet();
-    int place = 0;
-    RecordBatch records = new RecordBatch(reply.getRows().size() * 33 / 32 + 16);
-    for (ByteReader in = new ByteReader(reply.getRows()); in.hasMore(); ) {
-      ItemId id = ItemId.fromUtf8(in.sized());
-      Row row = Row.wrap(in.sized());
-      if (found != null) {
-        found.check(id, row);
-      }
-      ItemRecord record = builder.build(id, row);
-      asServed.set(place++, served != null && record.equals(served.build(id, row)));
-      records.add(record);
-    }
-    if (found != null && !found.examples().isEmpty()) {
-      misfits = found.examples();
-      return null;
-    }
-    return Generation.newBuilder()
-        .setAfter(after)
-        .setThrough(reply.getThrough())
-        .setAsOf(reply.getAsOf())
-        .setConfiguration(reply.getConfiguration())
-        .putAllMarks(reply.getMarksMap())
-        .setAsServed(ByteString.copyFrom(asServed.toByteArray()))
-        .setRecords(records.encoded());
+    return take(Built.of(configuration(), index, after, reply));
+  }
+
+  private Generation.@Nullable Builder take(Built built) {
+    misfits = built.misfits().isEmpty() ? misfits : built.misfits();
+    return built.records();
   }
 
   /**

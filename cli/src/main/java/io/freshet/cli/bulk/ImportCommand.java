@@ -14,6 +14,7 @@ import io.freshet.model.json.VersionJson;
 import io.freshet.storage.Location;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,9 +48,10 @@ public final class ImportCommand extends RemoteCommand {
   @Option(
       names = "--group",
       required = true,
+      split = ",",
       paramLabel = "GROUP",
-      description = "The group that each row replaces.")
-  private String group;
+      description = "The group that each row replaces, or several whose columns the file has.")
+  private List<String> groups;
 
   @Option(
       names = "--version",
@@ -125,11 +127,16 @@ public final class ImportCommand extends RemoteCommand {
     if (asOf != null && fence != null) {
       throw new InvalidInputException("--as-of is the export's fence already; leave out --fence");
     }
+    if (groups.isEmpty() || (groups.size() > 1 && (complete || correct || replaces != null))) {
+      throw new InvalidInputException(
+          "--group needs a name, and only one with --complete, --correct or --replaces");
+    }
+    String group = groups.getFirst();
     JsonNode schema = client.call(Request.of("GET", "/v1/config"));
     Target target =
         Target.of(
             schema,
-            group,
+            groups,
             parseVersion("--version", version),
             versionColumn,
             lifeColumn,

@@ -5,7 +5,6 @@ import io.freshet.cli.files.Row;
 import io.freshet.client.FreshetClient;
 import io.freshet.client.WriteResult;
 import io.freshet.model.InvalidInputException;
-import io.freshet.model.json.ChangeReader;
 import io.freshet.storage.Location;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,20 +34,19 @@ final class Importer {
    */
   private static final int BATCHES_FOR_EACH_SHARD = 2;
 
-  /** A batch is held as lines, as a request and as its answers. */
-  private static final long HEAP_BYTES_A_BATCH = 8 * BATCH_BYTES;
+  /** A batch is held as rows, as lines, as a request and as its answers. */
+  private static final long HEAP_BYTES_A_BATCH = 12 * BATCH_BYTES;
 
   private static final int MAX_REPORTED_ROWS = 1000;
   private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
   private static final Duration LONG_WAIT = Duration.ofSeconds(15);
 
-  /**
-   * Where a row stands in the input.
-   *
-   * @param problem why it was not sent, if it was not
-   */
-  private record Place(Location file, long line, @Nullable String problem) {}
+  /** Where a row stands in the input. */
+  private record Place(Location file, long line) {}
 
+  /**
+   * @param answers one for each row
+   */
   private record Batch(
       List<Place> places, double progress, CompletableFuture<List<WriteResult>> answers) {}
 
@@ -151,28 +149,21 @@ final class Importer {
   /** Sends a batch that begins with this row, and gives the row after it. */
   private @Nullable Row sendBatch(Row first) {
     List<Place> places = new ArrayList<>();
-    List<byte[]> lines = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
     Row row = first;
-    for (int bytes = 0;
-        row != null && places.size() < BATCH_ROWS && bytes < BATCH_BYTES;
+    for (long bytes = 0;
+        row != null && rows.size() < BATCH_ROWS && bytes < BATCH_BYTES;
         row = nextRow()) {
-      String problem = row.problem();
-      if (problem == null) {
-        byte[] line = target.toLine(row);
-        if (line.length > ChangeReader.MAX_LINE_BYTES) {
-          problem = "the row is larger than " + (ChangeReader.MAX_LINE_BYTES >> 20) + " MiB";
-        } else {
-          lines.add(line);
-          bytes += line.length;
-        }
-      }
-      places.add(new Place(input.file(), row.line(), problem));
+      rows.add(row);
+      bytes += target.bytesOf(row);
+      places.add(new Place(input.file(), row.line()));
     }
     underWay.add(
         new Batch(
             places,
             input.progress(),
-            CompletableFuture.supplyAsync(() -> write(lines), Thread::startVirtualThread)));
+            CompletableFuture.supplyAsync(
+                () -> new RowLines(target, rows).send(this::write), Thread::startVirtualThread)));
     return row;
   }
 
@@ -204,10 +195,7 @@ final class Importer {
     }
     Iterator<WriteResult> answer = answers.iterator();
     for (Place place : batch.places()) {
-      WriteResult result =
-          place.problem() == null
-              ? answer.next()
-              : new WriteResult(WriteResult.Outcome.INVALID, null, null, null, place.problem());
+      WriteResult result = answer.next();
       job.settle(result);
       if (result.outcome().isFailure()) {
         reportBadRow(place, result);

@@ -64,6 +64,37 @@ class ImportTest {
   }
 
   @Test
+  void oneFileFillsSeveralGroupsAndARowCountsByItsWorst() throws IOException {
+    node.write(put("wide-newer", "quality", 9, "{'score':9}"));
+    Path file =
+        Files.writeString(
+            folder.resolve("wide.csv"),
+            """
+            score,id,state,title
+            1,wide-shown,ok,first
+            x,wide-bad,ok,second
+            3,wide-hidden,taken_down,third
+            4,wide-newer,ok,fourth
+            """);
+    Run run = node.command("import", file, "--group=moderation,catalog,quality", "--version=2");
+
+    assertThat(run.out()).contains("4 rows: 2 applied, 1 invalid, 1 superseded");
+    assertThat(run.err()).contains("wide.csv: line 3: score");
+    assertThat(node.get("/v1/items/wide-shown").body()).contains("first", "\"score\":1", "ok");
+    assertThat(node.get("/v1/items/wide-newer").body()).contains("fourth", "\"score\":9");
+    assertThat(node.get("/v1/items/wide-hidden").status()).isEqualTo(404);
+    assertThat(node.get("/v1/staging/wide-bad").status()).isEqualTo(404);
+    assertThat(node.command("import", file, "--group=catalog,catalog", "--version=2").err())
+        .contains("both have a field title");
+    assertThat(node.command("import", file, "--group=catalog,engagement", "--version=2").err())
+        .contains("numbered by staging");
+    assertThat(
+            node.command("import", file, "--group=catalog,quality", "--version=2", "--complete")
+                .err())
+        .contains("only one with --complete");
+  }
+
+  @Test
   void takedownHidesInAnyCaseAndWithPadding() throws IOException {
     node.write(put("padded", "catalog", 1, "{'title':'hidden'}"));
     Path file = Files.writeString(folder.resolve("a.csv"), "id,state\npadded,\"Taken_Down  \"\n");
