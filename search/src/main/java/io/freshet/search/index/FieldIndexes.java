@@ -196,8 +196,10 @@ final class FieldIndexes implements Closeable {
 
   /** Finds at once what those searches will want. Call it once, before any view. */
   void prepareFor(byte[] usedFilters, long nowNanos) {
-    filters.keepAtOnce(
-        UsedFilters.read(usedFilters, space.columns(), numbers.values()), text, nowNanos);
+    List<ColumnTest> tests =
+        new ArrayList<>(UsedFilters.read(usedFilters, space.columns(), numbers.values()));
+    tests.addAll(sections.guessFilters(tests));
+    filters.keepAtOnce(tests, text, nowNanos);
     vectors.divideAtOnceBy(sections.filtered());
   }
 
@@ -528,6 +530,7 @@ final class FieldIndexes implements Closeable {
           nowNanos, text.indexes().contains(index) ? Overlays.RESTING_BUDGETS * overlayBudget : 0);
     }
     overlays.limitTo(overlayBudget);
+    filters.want(sections.guessFilters(filters.keptTests()));
     filters.upkeep(nowNanos, text, overlayBudget);
     vectors.divideBy(sections.filtered());
   }

@@ -177,6 +177,11 @@ final class FilterCache {
     return kept.keySet();
   }
 
+  /** Finds their docs step by step, as if searches had asked for them. */
+  void want(List<ColumnTest> tests) {
+    tests.forEach(wanted::offer);
+  }
+
   /** Finds some tests' docs in one step. Each has a column, and no other test may be coming. */
   void keepAtOnce(List<ColumnTest> tests, TextIndex text, long nowNanos) {
     List<SegmentView> segments = catchUp(text);
@@ -387,13 +392,18 @@ final class FilterCache {
         uses.asMap().keySet().stream()
             .filter(test -> test instanceof ColumnTest.AnyBit && test.columns().equals(shared))
             .count();
+    return asked >= USES_BEFORE_KEEPING ? usualKeywords(shared.getFirst()) : List.of();
+  }
+
+  /** A test for each of the keywords that many items have. */
+  List<ColumnTest> usualKeywords(Column masks) {
     long usual = 0;
-    for (long i = 0; asked >= USES_BEFORE_KEEPING && columns.items() > 0 && i < SAMPLES; i++) {
-      usual |= shared.getFirst().get((int) (columns.items() * i / SAMPLES));
+    for (long i = 0; columns.items() > 0 && i < SAMPLES; i++) {
+      usual |= masks.get((int) (columns.items() * i / SAMPLES));
     }
     List<ColumnTest> tests = new ArrayList<>();
     for (usual &= ~KeywordIndex.HAS_RARE; usual != 0; usual &= usual - 1) {
-      tests.add(new ColumnTest.AnyBit(shared.getFirst(), Long.lowestOneBit(usual)));
+      tests.add(new ColumnTest.AnyBit(masks, Long.lowestOneBit(usual)));
     }
     return tests;
   }

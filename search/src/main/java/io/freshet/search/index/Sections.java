@@ -4,6 +4,7 @@ import io.freshet.search.index.column.Column;
 import io.freshet.search.index.column.Columns;
 import io.freshet.search.index.terms.DocOrder;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,18 @@ final class Sections {
   /** For the items that have no value, several or a rare one. */
   private static final int OTHERS = DocOrder.SECTIONS - 1;
 
+  /** In a smaller shard, a search that lacks its filter takes a few milliseconds. */
+  static final int LEAST_ITEMS_FOR_A_GUESS = 1 << 17;
+
+  private static final int GROWTHS_TO_DOUBLE = 16;
+
   private final Columns columns;
   private final Collection<KeywordIndex> fields;
   private final FilterCache filters;
   private @Nullable Column chosen;
   private @Nullable Column filtered;
   private long filtersSeen;
+  private long itemsOfTheNextGuess = LEAST_ITEMS_FOR_A_GUESS;
 
   Sections(Columns columns, Collection<KeywordIndex> fields, FilterCache filters) {
     this.columns = columns;
@@ -55,6 +62,24 @@ final class Sections {
       filtered = finest(/* onlyFiltered= */ true);
     }
     return filtered;
+  }
+
+  /**
+   * The filters that searches are most likely to want, while none has filtered on a keyword. On a
+   * large shard a search that lacks its filter costs hundreds of times its usual CPU, so they are
+   * found before the first comes. Like any others they go if they stay unused, and only growth
+   * brings a new guess.
+   *
+   * @param known the tests that are kept, or are about to be
+   */
+  List<ColumnTest> guessFilters(Collection<ColumnTest> known) {
+    if (columns.items() < itemsOfTheNextGuess
+        || known.stream().anyMatch(ColumnTest.AnyBit.class::isInstance)) {
+      return List.of();
+    }
+    itemsOfTheNextGuess = columns.items() + (long) columns.items() / GROWTHS_TO_DOUBLE;
+    Column masks = finest(/* onlyFiltered= */ false);
+    return masks == null ? List.of() : filters.usualKeywords(masks);
   }
 
   private @Nullable Column finest(boolean onlyFiltered) {
