@@ -150,12 +150,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public String url(int node) {
-    return "http://" + ports.http(node * nodesEach);
+    return urlAt(node * nodesEach);
   }
 
   /** Those of all nodes, also where a command runs several. */
   public List<String> urls() {
-    return IntStream.range(0, size * nodesEach).mapToObj(at -> "http://" + ports.http(at)).toList();
+    return IntStream.range(0, size * nodesEach).mapToObj(this::urlAt).toList();
+  }
+
+  private String urlAt(int place) {
+    return (settings.secrets == null ? "http://" : "https://") + ports.http(place);
   }
 
   public Path data(int node) {
@@ -215,7 +219,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns when every node serves, and fails if one exits or takes too long. */
   public void awaitServing() {
     long deadline = System.nanoTime() + START_LIMIT.toNanos();
-    try (Readiness readiness = new Readiness()) {
+    try (Readiness readiness = new Readiness(settings.secrets)) {
       List<String> urls = urls();
       for (int at = 0; at < urls.size(); at++) {
         int node = at / nodesEach;
@@ -311,6 +315,9 @@ public final class LocalCluster implements AutoCloseable {
         && settings.forTrying
         && flags.stream().noneMatch(it -> it.startsWith("--rehearse"))) {
       arguments.add("--rehearse=0");
+    }
+    if (settings.secrets != null) {
+      arguments.add("--credentials=" + settings.secrets.resolve("node"));
     }
     arguments.addAll(flags);
     arguments.addAll(settings.ownFlags(node));

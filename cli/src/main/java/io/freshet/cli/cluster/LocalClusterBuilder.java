@@ -23,6 +23,7 @@ public final class LocalClusterBuilder {
   final Path dir;
   @Nullable Integer nodes;
   @Nullable Integer port;
+  @Nullable Path secrets;
   int fallbackPort;
   String yaml = Quillmarket.yaml();
   final List<String> nodeFlags = new ArrayList<>();
@@ -50,6 +51,12 @@ public final class LocalClusterBuilder {
   /** The first HTTP port. By default, free ports are picked. */
   public LocalClusterBuilder port(int first) {
     port = first;
+    return this;
+  }
+
+  /** Runs the nodes with TLS and keys, from a folder that {@code freshet credentials} has made. */
+  public LocalClusterBuilder secrets(Path folder) {
+    secrets = folder;
     return this;
   }
 

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 
 /**
@@ -16,20 +17,20 @@ public record PeerTls(SslContext server, SslContext client) {
   private static final String PROTOCOL = "TLSv1.3";
 
   /**
-   * Reads PEM files: the authority's certificate, this node's, and its PKCS#8 key.
-   *
+   * @param authority a PEM file
+   * @param own this node's certificate and key
    * @throws UncheckedIOException if a file is missing or is not what it should be
    */
-  public static PeerTls fromPem(Path authority, Path certificate, Path key) {
+  public static PeerTls of(Path authority, KeyManagerFactory own) {
     try {
       return new PeerTls(
-          SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+          SslContextBuilder.forServer(own)
               .trustManager(authority.toFile())
               .clientAuth(ClientAuth.REQUIRE)
               .protocols(PROTOCOL)
               .build(),
           SslContextBuilder.forClient()
-              .keyManager(certificate.toFile(), key.toFile())
+              .keyManager(own)
               .trustManager(authority.toFile())
               .endpointIdentificationAlgorithm(null)
               .protocols(PROTOCOL)

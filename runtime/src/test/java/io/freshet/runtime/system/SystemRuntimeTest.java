@@ -144,10 +144,9 @@ class SystemRuntimeTest {
   private PeerTls tls(X509Bundle trusted, X509Bundle issuer) throws Exception {
     X509Bundle node = new CertificateBuilder().subject("CN=node").buildIssuedBy(issuer);
     Path files = Files.createTempDirectory(folder, "tls");
-    return PeerTls.fromPem(
+    return PeerTls.of(
         Files.writeString(files.resolve("ca.pem"), trusted.getCertificatePEM()),
-        Files.writeString(files.resolve("node.pem"), node.getCertificatePEM()),
-        Files.writeString(files.resolve("node.key"), node.getPrivateKeyPEM()));
+        node.toKeyManagerFactory());
   }
 
   @Test

@@ -15,8 +15,8 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -142,12 +142,7 @@ public final class HttpListener implements AutoCloseable {
             .setPerMessageWebSocketCompressionSupported(false)
             .setIdleTimeout((int) IDLE_TIME.toSeconds());
     if (credentials != null) {
-      options
-          .setSsl(true)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(credentials.certificate().toString())
-                  .setKeyPath(credentials.privateKey().toString()));
+      options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(credentials.keyManagers()));
       if (OpenSSLEngineOptions.isAvailable()) {
         options.setSslEngineOptions(new OpenSSLEngineOptions());
       }

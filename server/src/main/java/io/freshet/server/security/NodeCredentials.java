@@ -3,6 +3,9 @@ package io.freshet.server.security;
 import com.google.common.collect.Comparators;
 import io.freshet.model.InvalidInputException;
 import io.freshet.runtime.network.PeerTls;
+import io.netty.handler.ssl.OpenSslCachingX509KeyManagerFactory;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import javax.net.ssl.KeyManagerFactory;
 
 /** The folder of files with which a node may listen beyond loopback. */
 public record NodeCredentials(Path folder) {
@@ -36,7 +40,25 @@ public record NodeCredentials(Path folder) {
   }
 
   public PeerTls peerTls() {
-    return PeerTls.fromPem(authority(), certificate(), privateKey());
+    return PeerTls.of(authority(), keyManagers());
+  }
+
+  /**
+   * The node's certificate and key, for both its ports. Netty's own reader would load Bouncy
+   * Castle, which takes a start half a second. Without the wrapper, each handshake would parse the
+   * key again.
+   */
+  public KeyManagerFactory keyManagers() {
+    try {
+      return new OpenSslCachingX509KeyManagerFactory(
+          new PemKeyCertOptions()
+              .setCertValue(Buffer.buffer(Files.readAllBytes(certificate())))
+              .setKeyValue(Buffer.buffer(Files.readAllBytes(privateKey())))
+              .getKeyManagerFactory(null));
+    } catch (Exception unusable) {
+      throw new UncheckedIOException(
+          "cannot use the node's TLS files: " + unusable.getMessage(), new IOException(unusable));
+    }
   }
 
   /** When the node's certificate stops being valid, which it does with its authority's too. */

@@ -1,5 +1,6 @@
 package io.freshet.testbed.bench;
 
+import static com.google.common.base.Verify.verify;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.freshet.cli.CommandException;
@@ -7,6 +8,7 @@ import io.freshet.cli.Subcommand;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.LocalClusterBuilder;
 import io.freshet.server.warm.AheadOfTimeCache;
+import io.freshet.testbed.sources.Certificates;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +16,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,11 +40,14 @@ public final class TrainCommand implements Subcommand {
   /** The rehearsal runs a hub's code too, whether or not the recorded node is one. */
   private static final int REHEARSAL_SECONDS = 25;
 
+  private static final String SECRETS = "secrets";
+
   private static final String WORKLOAD = "--seed=1 --items=120000 --no-lookups --rehearsal=0 ";
 
   /** Light enough to leave the optimising compiler time, since the cache notes what it compiled. */
   private static final String TRAFFIC =
-      "--resume=0 --rate=1500 --bulk-rate=1000 --queries=900 --warm-up=0 --seconds=40 --verify=100";
+      "--resume=0 --rate=1500 --bulk-rate=1000 --queries=900 --warm-up=0 --verify=100"
+          + " --page=plain,results --seconds=35,8";
 
   @Spec private CommandSpec spec;
 
@@ -72,9 +78,11 @@ public final class TrainCommand implements Subcommand {
       // The nodes that are not recorded leave the cores to the one that is.
       Files.writeString(dir.resolve("AOT-" + node), "-XX:TieredStopAtLevel=1");
     }
+    // Real clusters use TLS, whose classes and code would else be missing.
+    var _ = Certificates.issue(dir.resolve(SECRETS), "127.0.0.1");
     progress("loading items");
     try (LocalCluster cluster = start(dir, classPath, 0)) {
-      bench(cluster, "--configure --load-only");
+      bench(cluster, dir, "--configure --load-only");
       cluster.stop();
     }
     Files.writeString(
@@ -82,7 +90,7 @@ public final class TrainCommand implements Subcommand {
         "-XX:AOTMode=record \"-XX:AOTConfiguration=%s\"".formatted(recording));
     progress("recording a restart, and traffic");
     try (LocalCluster cluster = start(dir, classPath, REHEARSAL_SECONDS)) {
-      bench(cluster, TRAFFIC);
+      bench(cluster, dir, TRAFFIC);
       // The JVM writes its recording as it exits.
       if (!cluster.stopOne(0) || !Files.exists(recording)) {
         throw new CommandException("the node did not write its recording in time");
@@ -96,6 +104,7 @@ public final class TrainCommand implements Subcommand {
     LocalClusterBuilder builder =
         LocalCluster.builder(dir.resolve("cluster"))
             .nodes(NODES)
+            .secrets(dir.resolve(SECRETS))
             .classPath(classPath)
             .jvmOptions("@" + dir.resolve("AOT-{node}"))
             .nodeFlags("--shards=" + NODES, "--search-copies=1");
@@ -106,12 +115,20 @@ public final class TrainCommand implements Subcommand {
   }
 
   /** Its checks of time may fail on a slow machine, which does the recording no harm. */
-  private static void bench(LocalCluster cluster, String flags) {
-    String urls = "--url=" + String.join(",", cluster.urls()) + " ";
-    int _ =
+  private static void bench(LocalCluster cluster, Path dir, String flags) {
+    Stream<String> access =
+        Stream.of(
+            "--url=" + String.join(",", cluster.urls()),
+            "--ca=" + dir.resolve(SECRETS).resolve("ca.pem"),
+            "--key-file=" + dir.resolve(SECRETS).resolve("admin.key"));
+    int status =
         new CommandLine(new BenchCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
             .setOut(new PrintWriter(Writer.nullWriter()))
-            .execute((urls + WORKLOAD + flags).split(" ", -1));
+            .execute(
+                Stream.concat(access, Stream.of((WORKLOAD + flags).split(" ", -1)))
+                    .toArray(String[]::new));
+    verify(status != CommandLine.ExitCode.USAGE, "the benchmark refused its options");
   }
 
   private void create(Path cache, Path recording, Path options, String classPath)
