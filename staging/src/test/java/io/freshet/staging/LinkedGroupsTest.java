@@ -105,6 +105,27 @@ class LinkedGroupsTest {
   }
 
   @Test
+  void aBacklogOfRenamesCostsALapForEachParentAndNotForEachChange() {
+    int parents = 1000;
+    StagingCluster cluster = new StagingCluster(1, LINKED);
+    cluster.write(IntStream.range(0, 8 * parents).mapToObj(i -> link(i, 1, "c" + i % parents)).toList());
+    cluster.world.runFor(Duration.ofSeconds(5));
+    Fence token = Fence.NONE;
+
+    for (int version = 1; version <= 10; version++) {
+      long each = version;
+      token = cluster.write(IntStream.range(0, parents).mapToObj(i -> rename("c" + i, each)).toList());
+    }
+    Duration acknowledgedAt = cluster.world.now();
+    cluster.settle(token);
+
+    assertThat(cluster.world.now().minus(acknowledgedAt)).isLessThan(Duration.ofMillis(600));
+    assertThat(creatorCells(cluster))
+        .hasSize(8 * parents)
+        .allMatch(cell -> Version.of(1, 10).equals(cell.version()));
+  }
+
+  @Test
   void bulkRowsDoNotOutrunTheReadingOfTheirParents() {
     StagingCluster cluster = new StagingCluster(1, LINKED);
     cluster.world.runFor(Duration.ofSeconds(5));

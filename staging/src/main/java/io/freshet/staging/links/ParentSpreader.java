@@ -1,6 +1,7 @@
 package io.freshet.staging.links;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.freshet.model.ByteReader;
@@ -24,7 +25,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Changes are taken up in their order, for a bounded number of parents. While an import has
  * filled those places, the parents of live writes are opened ahead of their turn.
  *
+ * <p>A lap also covers its parent's changes that still wait in the list. They are finished in their
+ * turn without another, so a backlog costs one lap for each parent, and not for each change.
+ *
  * <p>A parent that only waits for room gives up its place once places are scarce. Its changes stay
  * in the durable list, which is walked again for them, in half of the places at most.
  *
@@ -77,6 +83,7 @@ public final class ParentSpreader {
 
   private static final long NONE = Long.MAX_VALUE;
   private static final int MOST_CHANGES = 16_384;
+  private static final int MOST_SPREAD_AHEAD = 32_768;
   private static final int MOST_CHANGES_A_STEP = 1024;
   private static final int ITEMS_PER_ROUND = 1024;
 
@@ -122,6 +129,8 @@ public final class ParentSpreader {
     Open(ItemId parent) {
       this.parent = parent;
       startOver();
+      long covered = requireNonNullElse(spreadAhead.remove(parent), 0L);
+      laps.forEach(lap -> lap.covered = covered);
     }
 
     void startOver() {
@@ -248,6 +257,10 @@ public final class ParentSpreader {
   private final Runnable wake;
   private final long startedAtNanos;
   private final Map<ItemId, Open> open = new LinkedHashMap<>();
+
+  /** How far parents that are not open have spread, if that is past the changes that were taken. */
+  private final Map<ItemId, Long> spreadAhead = new HashMap<>();
+
   private final Set<Lane> busy = new HashSet<>();
   private int shardCount;
   private long takenThrough;
@@ -308,8 +321,9 @@ public final class ParentSpreader {
       // Items that were not reached may have moved to a new shard.
       shardCount = shardsInMap.getAsInt();
       open.values().forEach(Open::startOver);
+      spreadAhead.clear();
     }
-    open.values().removeIf(parent -> parent.changes.isEmpty() && parent.covered() >= parent.wanted);
+    closeSpreadParents();
     if ((full || hasSetAside()) && !finishing) {
       open.values().stream().filter(Open::onlyWaits).toList().forEach(this::setAside);
     }
@@ -321,6 +335,8 @@ public final class ParentSpreader {
     takeChanges();
     if (full) {
       openLiveParents();
+    } else if (open.isEmpty()) {
+      spreadAhead.clear();
     }
     for (int target = 0; target < shardCount && !open.isEmpty(); target++) {
       for (Urgency urgency : Urgency.values()) {
@@ -329,6 +345,18 @@ public final class ParentSpreader {
       }
     }
     finishSpread();
+  }
+
+  private void closeSpreadParents() {
+    for (Iterator<Open> each = open.values().iterator(); each.hasNext(); ) {
+      Open spreading = each.next();
+      if (spreading.changes.isEmpty() && spreading.covered() >= spreading.wanted) {
+        each.remove();
+        if (spreading.covered() > takenThrough && spreadAhead.size() < MOST_SPREAD_AHEAD) {
+          spreadAhead.put(spreading.parent, spreading.covered());
+        }
+      }
+    }
   }
 
   private void openBans() {
@@ -440,7 +468,8 @@ public final class ParentSpreader {
       ItemId parent = change.parent();
       Cell cell = shard.rows().get(parent).row.cell(Parents.groupOf(parent));
       boolean isBan = lacksRoom && mayBan(parent);
-      if (isBan || !cell.bulk() || cell.owed() != null) {
+      boolean hasSpread = spreadAhead.getOrDefault(parent, 0L) >= change.sequence();
+      if (!hasSpread && (isBan || !cell.bulk() || cell.owed() != null)) {
         if (open.size() < (isBan ? 3 : 2) * MAX_OPEN || open.containsKey(parent)) {
           want(change);
         } else if (isBan || !lacksRoom) {
