@@ -38,6 +38,9 @@ final class Probes {
   /** A search that takes longer may have gone to a frozen node, so another is made beside it. */
   private static final Duration OVERDUE = Duration.ofMillis(150);
 
+  /** So much of a probe's age before its acknowledgement counts towards the gap between polls. */
+  private static final Duration MOST_AGE_BEFORE_ANSWER = Duration.ofSeconds(1);
+
   private static final int RECENT_PROBES = 16;
   private static final int AGE_PER_POLL = 10;
   private static final int POLLS_AT_ONCE = 16;
@@ -203,8 +206,7 @@ final class Probes {
             searches.start(() -> {
               look(ripe);
               ripe.forEach(probe ->
-                  waiting.replace(
-                      probe, now + (now - probe.due()) / AGE_PER_POLL - pollGapNanos()));
+                  waiting.replace(probe, now + ageOf(probe, now) / AGE_PER_POLL - pollGapNanos()));
             });
           }
           Tasks.sleepUntil(now + pollGapNanos());
@@ -222,6 +224,12 @@ final class Probes {
                     lost.write().version(),
                     patience.toSeconds()));
       }
+    }
+
+    /** In a flood a probe is sent long after it was due, and must still be looked for soon. */
+    private long ageOf(Probe probe, long now) {
+      long sinceAcknowledged = now - acknowledgedAt.getOrDefault(probe, now);
+      return Math.min(now - probe.due(), sinceAcknowledged + MOST_AGE_BEFORE_ANSWER.toNanos());
     }
 
     private long pollGapNanos() {
