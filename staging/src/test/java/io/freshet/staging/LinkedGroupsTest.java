@@ -108,13 +108,15 @@ class LinkedGroupsTest {
   void aBacklogOfRenamesCostsALapForEachParentAndNotForEachChange() {
     int parents = 1000;
     StagingCluster cluster = new StagingCluster(1, LINKED);
-    cluster.write(IntStream.range(0, 8 * parents).mapToObj(i -> link(i, 1, "c" + i % parents)).toList());
+    cluster.write(
+        IntStream.range(0, 8 * parents).mapToObj(i -> link(i, 1, "c" + i % parents)).toList());
     cluster.world.runFor(Duration.ofSeconds(5));
     Fence token = Fence.NONE;
 
     for (int version = 1; version <= 10; version++) {
       long each = version;
-      token = cluster.write(IntStream.range(0, parents).mapToObj(i -> rename("c" + i, each)).toList());
+      token =
+          cluster.write(IntStream.range(0, parents).mapToObj(i -> rename("c" + i, each)).toList());
     }
     Duration acknowledgedAt = cluster.world.now();
     cluster.settle(token);

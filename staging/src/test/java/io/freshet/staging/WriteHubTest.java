@@ -9,6 +9,8 @@ import io.freshet.model.Outcome;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.runtime.Loop;
+import io.freshet.runtime.NodeId;
+import io.freshet.staging.wire.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -90,6 +92,29 @@ class WriteHubTest {
     assertThat(millis.getCount() - before).isGreaterThan(500);
     assertThat(millis.getMax()).isLessThan(1000);
     assertThat(outcomes).isSubsetOf(Outcome.APPLIED, Outcome.DUPLICATE);
+    assertThat(wrongAnswers).isZero();
+  }
+
+  @Test
+  void writesThatGoRoundAHubWhichOnlyStallsAreNoDuplicatesOfThemselves() {
+    startPeak();
+    cluster.world.runFor(Duration.ofSeconds(1));
+    NodeId stalling = cluster.node(hub).id();
+    boolean[] hasPassedOn = {false};
+    cluster
+        .world
+        .network()
+        .observe(message ->
+            hasPassedOn[0] |=
+                message.from().equals(stalling) && message.body() instanceof WriteRequest);
+    cluster.world.runUntil(() -> hasPassedOn[0]);
+
+    cluster.node(hub).pause();
+    cluster.world.runFor(Duration.ofMillis(280));
+    cluster.node(hub).resume();
+    cluster.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(outcomes).containsOnly(Outcome.APPLIED);
     assertThat(wrongAnswers).isZero();
   }
 

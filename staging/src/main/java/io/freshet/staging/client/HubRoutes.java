@@ -12,6 +12,7 @@ import io.freshet.runtime.Loop;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.StepTimer;
 import io.freshet.staging.StagingMethods;
+import io.freshet.staging.wire.NamedPart;
 import io.freshet.staging.wire.WriteReplies;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
@@ -48,7 +49,21 @@ final class HubRoutes {
 
   private static final Duration SHUN_TIME = Duration.ofSeconds(10);
 
-  private record Part(WriteRequest request, CompletableFuture<WriteReply> reply) {}
+  /**
+   * @param name by which the leader knows the request again, if it comes by both ways
+   */
+  private record Part(WriteRequest request, long name, CompletableFuture<WriteReply> reply) {
+    WriteRequest named() {
+      int count = request.getBatch().getCount();
+      return request.toBuilder()
+          .addParts(NamedPart.newBuilder().setName(name).setCount(count))
+          .build();
+    }
+
+    WriteRequest repeated() {
+      return request.toBuilder().setRepeats(name).build();
+    }
+  }
 
   private final Environment env;
   private final Loop loop;
@@ -82,7 +97,7 @@ final class HubRoutes {
     if (pending.isEmpty()) {
       loop.execute(this::flush);
     }
-    pending.add(new Part(request, new CompletableFuture<>()));
+    pending.add(new Part(request, loop.random().nextLong() | 1, new CompletableFuture<>()));
     return pending.getLast().reply();
   }
 
@@ -149,7 +164,7 @@ final class HubRoutes {
 
     void start() {
       WriteRequests.Builder requests = WriteRequests.newBuilder();
-      parts.forEach(part -> requests.addRequests(part.request()));
+      parts.forEach(part -> requests.addRequests(part.named()));
       Futures.guard(
           loop,
           env.rpc()
@@ -190,7 +205,7 @@ final class HubRoutes {
         parts.forEach(part ->
             Futures.forward(
                 direct
-                    .send(part.request(), true)
+                    .send(part.repeated(), true)
                     .thenApply(reply -> WriteSender.afterDoubt(part.request(), reply)),
                 part.reply()));
       }

@@ -5,6 +5,7 @@ import io.freshet.model.ByteReader;
 import io.freshet.staging.rules.ChangeCodec;
 import io.freshet.staging.wire.Atomicity;
 import io.freshet.staging.wire.Batch;
+import io.freshet.staging.wire.NamedPart;
 import io.freshet.staging.wire.WriteReply;
 import io.freshet.staging.wire.WriteRequest;
 import java.util.ArrayList;
@@ -14,7 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Requests of one source to one shard that go as one. Each still gets its own answer. */
 final class JoinedWrites {
-  private record Part(WriteRequest request, CompletableFuture<WriteReply> reply) {}
+  private record Part(WriteRequest request, CompletableFuture<WriteReply> reply) {
+    NamedPart named() {
+      return request.getPartsCount() == 1
+          ? request.getParts(0)
+          : NamedPart.newBuilder().setCount(request.getBatch().getCount()).build();
+    }
+  }
 
   private final List<Part> parts = new ArrayList<>();
   private int bytes;
@@ -64,7 +71,10 @@ final class JoinedWrites {
     List<Batch> batches = parts.stream().map(part -> part.request().getBatch()).toList();
     Batch.Builder joined = first.getBatch().toBuilder();
     batches.forEach(batch -> joined.putAllSentFields(batch.getSentFieldsMap()));
+    boolean areNamed = parts.stream().anyMatch(part -> part.request().getPartsCount() > 0);
     return first.toBuilder()
+        .clearParts()
+        .addAllParts(areNamed ? parts.stream().map(Part::named).toList() : List.of())
         .setBatch(
             joined
                 .setCount(batches.stream().mapToInt(Batch::getCount).sum())
@@ -81,10 +91,8 @@ final class JoinedWrites {
       ByteReader decisions = new ByteReader(reply.getDecisions());
       for (Part part : parts) {
         int from = decisions.position();
-        for (int left = part.request().getBatch().getCount(); left > 0; left--) {
-          ChangeCodec.readResult(decisions, 0, 0);
-        }
-        ByteString own = reply.getDecisions().substring(from, decisions.position());
+        int to = ChangeCodec.pastResults(decisions, part.request().getBatch().getCount());
+        ByteString own = reply.getDecisions().substring(from, to);
         part.reply().complete(reply.toBuilder().setDecisions(own).build());
       }
     }

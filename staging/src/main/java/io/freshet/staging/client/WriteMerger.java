@@ -50,6 +50,7 @@ final class WriteMerger {
   static boolean isSmallAndUnawaited(WriteRequest request) {
     return !request.getBatch().getBulk()
         && !request.getCompares()
+        && request.getRepeats() == 0
         && request.getAwaitedShards() == 0
         && request.getBatch().getChanges().size() <= LARGEST_SMALL_REQUEST_BYTES;
   }

@@ -62,6 +62,7 @@ public final class ShardLeader {
   private final Replica<Shard, List<ByteString>> replica;
   private final Shard shard;
   private final UnreadWrites unread;
+  private final RecentAnswers recentAnswers;
   private final Admission admission;
   private final Backlog backlog;
   private final RightOfWay rightOfWay;
@@ -114,6 +115,7 @@ public final class ShardLeader {
                     / LANES
                     / Math.max(1, shardsLedHere.getAsInt()));
     this.unread = new UnreadWrites(shard, laneBytes);
+    this.recentAnswers = new RecentAnswers(env.loop());
     this.electedAtNanos = env.loop().nanoTime();
     this.commitTick = new CommitTick(env);
     this.rightOfWay = new RightOfWay(electedAtNanos);
@@ -147,12 +149,18 @@ public final class ShardLeader {
     return replica.equals(current) && replica.isLeader() && shard.equals(replica.machine());
   }
 
-  /** Goes on with a write once its rows are in memory. */
+  /** Goes on with a write once its rows are in memory, unless a copy of it has its answer. */
   public CompletableFuture<WriteReply> afterReading(
       WriteRequest request, Function<List<Change>, CompletableFuture<WriteReply>> next) {
-    return unread.afterReading(
+    return recentAnswers.answer(
         request,
-        changes -> resigned || !leads(replica) ? completedFuture(redirect()) : next.apply(changes));
+        () ->
+            unread.afterReading(
+                request,
+                changes ->
+                    resigned || !leads(replica)
+                        ? completedFuture(redirect())
+                        : next.apply(changes)));
   }
 
   public CompletableFuture<WriteReply> write(WriteRequest request) {
@@ -260,6 +268,7 @@ public final class ShardLeader {
   public void tick() {
     long now = env.loop().nanoTime();
     admission.expire(now);
+    recentAnswers.forgetOld();
     cutProofs.tick();
     backlog.tick();
     bulkRate.adjust(crowding.of(number), backlog.targets().isBesideLive(now), now);

@@ -278,6 +278,14 @@ public final class ChangeCodec {
     return new WriteResult(outcome, version, shard, reflecting, current, reason);
   }
 
+  /** Passes over so many results, and gives the position after them. */
+  public static int pastResults(ByteReader in, int count) {
+    for (int left = count; left > 0; left--) {
+      readResult(in, 0, 0);
+    }
+    return in.position();
+  }
+
   /** A resend gets no version if its group has none, and also if another writer has made it. */
   private static boolean mayBeExplained(Outcome outcome, @Nullable Version version) {
     return outcome == Outcome.DUPLICATE && version == null;
