@@ -86,7 +86,8 @@ public final class Checker {
     RankingCheck.check(events, findings);
     new ScriptCheck(timed, findings).check(events);
     new SightCheck(findings).check(events);
-    TimeCheck.check(events, findings);
+    new DashboardCheck(findings).check(Event.only(Event.Dashboard.class, events));
+TimeCheck.check(events, findings);
     finalState.requireWholePass();
 
     List<Event.Read> reads = Event.only(Event.Read.class, events);

@@ -40,10 +40,9 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
         case GET -> leftOut(one, look.status() == 200 ? List.of(record(reply)) : List.of());
         case FEED -> reply.path("entries").forEach(this::entry);
         case BY_ID, PIN -> page(reply, one);
-        case FACET ->
-            leftOut(
-                Reel.IDS,
-                reply.at("/facets/reel.mark/buckets").valueStream().map(this::bucket).toList());
+        case FACET -> buckets(reply.at("/facets/reel.mark/buckets"), "value", "count");
+case BUCKETS -> buckets(reply.at("/aggregations/all/buckets/0/aggregations/marks/buckets"), "key", "count");
+case OPENSEARCH -> buckets(reply.at("/aggregations/all/marks/buckets"), "key", "doc_count");
         case SUGGESTION ->
             inSight(
                 request.id(),
@@ -111,13 +110,17 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
       }
     }
 
-    private String bucket(JsonNode bucket) {
-      List<String> mark = Splitter.on('@').splitToList(bucket.path("value").asString());
+    private void buckets(JsonNode buckets, String key, String count) {
+leftOut(Reel.IDS, buckets.valueStream().map(one -> bucket(one, key, count)).toList());
+}
+
+private String bucket(JsonNode bucket, String key, String count) {
+      List<String> mark = Splitter.on('@').splitToList(bucket.path(key).asString());
       String id = mark.getFirst();
       long edition = Long.parseLong(mark.getLast());
       Predicate<Reel> fits = reel -> reel.edition() == edition && sees(reel);
       boolean isEverSeen = fits.test(new Reel(id, edition)) || fits.test(new Reel(id, edition + 1));
-      require(isEverSeen && bucket.path("count").asInt() == 1, Promise.SIGHT, bucket);
+      require(isEverSeen && bucket.path(count).asInt() == 1, Promise.SIGHT, bucket);
       if (isEverSeen) {
         sightings.add(new Sighting(id, "in edition " + edition, fits));
       }

@@ -22,7 +22,9 @@ public enum Feature {
   /** Withdrawals, and ids that are used again. */
   REUSE,
   /** The same search through all nodes at once. */
-  RANKING;
+  RANKING,
+/** Query trees, aggregations and {@code /es}. */
+TREES;
 
   @Override
   public String toString() {

@@ -81,7 +81,8 @@ public record FeatureClients(
       case BACKUP -> new BackupTaker(recorder, access, dir);
       case REUSE -> new IdReuser(scripted(), outside.services(), run, null);
       case RANKING -> new Comparer(recorder, http, operator);
-      case KEYS -> new KeyHolder(recorder, http, operator, run);
+      case TREES -> new Analyst(recorder, http, run);
+case KEYS -> new KeyHolder(recorder, http, operator, run);
     };
   }
 }

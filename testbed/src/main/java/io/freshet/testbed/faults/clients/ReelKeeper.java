@@ -76,12 +76,8 @@ final class ReelKeeper implements Client {
 
   private Runnable anyLook(Random random) {
     Reader reader = any(List.of(Reader.values()), random);
-    Event.Look.Request request =
-        new Event.Look.Request(
-            reader,
-            random.nextInt(5) == 0 ? Angle.GET : any(List.of(Angle.values()), random),
-            any(Reel.IDS, random),
-            random.nextInt(10) < (reader.maySeeHidden() ? 7 : 1));
+    Angle angle = random.nextInt(5) == 0 ? Angle.GET : any(List.of(Angle.values()), random);
+Event.Look.Request request = new Event.Look.Request(reader, angle, any(Reel.IDS, random), random.nextInt(10) < (reader.maySeeHidden() ? 7 : 1) && angle != Angle.OPENSEARCH);
     return () -> look(recorder.nextNode(), request, false);
   }
 
@@ -107,6 +103,7 @@ final class ReelKeeper implements Client {
           case GET -> "/v1/items/" + request.id() + "?include_hidden=" + request.withHidden();
           case FEED -> "/v1/feed/records" + recentCursor(node);
           case SEVERAL -> "/v1/searches";
+case OPENSEARCH -> "/es/default/_search";
           default -> "/v1/search";
         };
     String body =

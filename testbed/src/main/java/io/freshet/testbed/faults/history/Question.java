@@ -1,4 +1,5 @@
 package io.freshet.testbed.faults.history;
+import tools.jackson.databind.json.JsonMapper;
 
 import java.util.Arrays;
 import java.util.List;
@@ -34,14 +35,23 @@ public record Question(
     TOKEN,
     /** All that have an embedding, the nearest to {@link #vector} first. */
     NEAR,
-    /** Follows an import at the rank, and must show all of it. */
-    IMPORTED
+    /** Follows an import at the rank, and must show all of it. */ IMPORTED,
+/** A whole pool, found by a query tree, with the figures of its ranks by origin. */
+TREE
   }
 
   public record Awaited(Lane lane, long position, String token) {}
 
   public static final int TOP_HITS = 5;
   public static final int MAX_HITS = 1000;
+
+private static final String TREE_AND_BUCKETS = """
+      {"query": {"all": [{"phrase": "long stored", "slop": 4, "in": "catalog.title"}],
+                 "any": [{"pattern": "tit?e"}, {"words": "unheard"}],
+                 "none": [{"filter": {"catalog.rank": {"lt": 0}}}]},
+       "aggregations": {"origins": {"values": "catalog.origin",
+                                    "aggregations": {"ranks": {"stats": "catalog.rank"}}}}}
+      """;
 
   public Question(Kind kind, List<Item> items, long rank) {
     this(kind, items, rank, null, false);
@@ -57,7 +67,7 @@ public record Question(
       case AT_LEAST, COUNT -> version >= rank;
       case BELOW -> version < rank;
       case WORD -> Group.word(version).equals(Group.word(rank));
-      case STAGED, GET, BY_IDS, POOL, TOP, TOKEN, NEAR, IMPORTED -> true;
+      case STAGED, GET, BY_IDS, POOL, TOP, TOKEN, NEAR, IMPORTED, TREE -> true;
     };
   }
 
@@ -107,7 +117,8 @@ public record Question(
       case WORD -> search.put("q", Group.word(rank)).put("typos", false).put("prefix", false);
       case TOKEN -> filter.put("tokens.words", Group.word(rank));
       case IMPORTED -> search.putArray("fields").add("catalog");
-      case STAGED, GET, BY_IDS, POOL, TOP, NEAR -> {}
+      case TREE -> search.setAll(JsonMapper.shared().readTree(TREE_AND_BUCKETS).asObject());
+case STAGED, GET, BY_IDS, POOL, TOP, NEAR -> {}
     }
     if (kind == Kind.TOP || kind == Kind.COUNT) {
       search.put("limit", kind == Kind.TOP ? TOP_HITS : 0);
