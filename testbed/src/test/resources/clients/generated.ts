@@ -1,4 +1,4 @@
-// A client whose types are generated from the OpenAPI file, against the items of JavaScriptClientsTest.
+// A client whose types are generated from the OpenAPI file, against the items of OutsideClientsTest.
 import createClient from 'openapi-fetch';
 import type { paths } from './freshet.js';
 

@@ -1,4 +1,4 @@
-// The official clients, unchanged, against the items of JavaScriptClientsTest.
+// The official clients, unchanged, against the items of OutsideClientsTest.
 import assert from 'node:assert/strict';
 import { Client as Elastic } from '@elastic/elasticsearch';
 import { Client as OpenSearch } from '@opensearch-project/opensearch';
