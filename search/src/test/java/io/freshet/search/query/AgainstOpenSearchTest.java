@@ -208,7 +208,19 @@ class AgainstOpenSearchTest {
         phrase);
   }
 
-  private static List<String> ids(JsonNode reply) {
+  /** Each is something that OpenSearch was seen to answer so. */
+@ParameterizedTest
+@CsvSource(delimiterString = " | ", quoteCharacter = '"', textBlock = """
+          {'aggs':{'a':{'value_count':{'field':'_id'}}}} | /aggregations/a/value | 360
+          {'query':{'term':{'_index':'fresh*'}},'version':false,'timeout':'-1'} | /hits/total/value | 360
+          {'aggs':{'a':{'date_range':{'field':'catalog.at','format':'epoch_second','ranges':[{'to':1740787200}]}}}} | /aggregations/a/buckets/0/key | *-1740787200
+          {'aggs':{'a':{'date_range':{'field':'catalog.at','format':'YYYY-ww||date','ranges':[{'to':'2021-01-03'}]}}}} | /aggregations/a/buckets/0/key | *-2020-53
+          """)
+void aRareSpellingMeansWhatItDoesInOpenSearch(String body, String place, String value) {
+assertThat(search(TestCluster.json(body), Sight.ALL).at(place).asString()).isEqualTo(value);
+}
+
+private static List<String> ids(JsonNode reply) {
     return reply.at("/hits/hits").findValuesAsString("_id");
   }
 
@@ -285,6 +297,9 @@ class AgainstOpenSearchTest {
           {'sort':'_id'} | _id
           {'collapse':{'field':'tags.tags','inner_hits':{}}} | inner_hits
           {'rescore':{}} | rescore
+          {'explain':true} | explain
+          {'_source':{'excludes':'*.lat'}} | *.lat
+          {'query':{'prefix':{'catalog.title':{'value':'r','rewrite':'top_terms_5'}}}} | top_terms_5
           """)
   void whatIsNotSupportedIsRefusedByName(String body, String name) {
     assertThatThrownBy(() -> search(TestCluster.json(body), Sight.ALL))

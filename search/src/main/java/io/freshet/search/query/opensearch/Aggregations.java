@@ -98,7 +98,8 @@ final class Aggregations {
     if (FIGURES.contains(kind) && !inner.isEmpty()) {
       throw given.refuse(kind + " has no buckets, and so takes no aggregations within");
     }
-    boolean hasField = !List.of("filter", "filters", "global").contains(kind);
+    boolean countsItems = kind.equals("value_count") && settings.json().path(FIELD).asString("").equals("_id");
+boolean hasField = !countsItems && !List.of("filter", "filters", "global").contains(kind);
     requireKeys(kind, settings);
     NamedField field = hasField ? mapping.ofOneType(settings.required(FIELD)) : null;
     Dates dates =
@@ -219,8 +220,8 @@ final class Aggregations {
         filters.add(others);
         shape.labels().add(Nodes.object().put("key", otherKey.orElse("_other_")));
       }
-    } else {
-      own.put("ignore_query", shape.kind().equals("global"));
+    } else if (shape.countsItems()) { filters.add(Nodes.object());
+} else { own.put("ignore_query", shape.kind().equals("global"));
       filters.add(shape.kind().equals("global") ? Nodes.object() : queries.filter(settings));
     }
     ObjectNode byNumber = own.putObject("filters");
@@ -402,7 +403,7 @@ final class Aggregations {
                 : List.of(isBucket ? "doc_count" : "value"));
     key.put(
         "by",
-        isBucket ? "count" : !isStats ? shape.kind() : name.equals("count") ? "value_count" : name);
+        isBucket || shape.countsItems() ? "count" : !isStats ? shape.kind() : name.equals("count") ? "value_count" : name);
     return !within.isMissingNode();
   }
 }

@@ -1,4 +1,5 @@
 package io.freshet.search.query.opensearch;
+import com.google.common.base.CharMatcher;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -98,7 +99,9 @@ final class Dates {
   }
 
   private static DateTimeFormatter pattern(String pattern) {
-    return DateTimeFormatter.ofPattern(pattern, Locale.ENGLISH);
+    // Weeks are those of ISO 8601, which Britain has.
+boolean countsWeeks = CharMatcher.anyOf("YwWec").matchesAnyOf(pattern.replaceAll("'[^']*'", ""));
+return DateTimeFormatter.ofPattern(pattern, countsWeeks ? Locale.UK : Locale.ENGLISH);
   }
 
   private static Format format(String name, Input at) {

@@ -106,7 +106,8 @@ final class Geography {
   }
 
   static ObjectNode box(Input clause, Mapping mapping) {
-    Map.Entry<String, Input> place = field(clause, "boost");
+    Literals.setting(clause, "type", "memory", "indexed");
+Map.Entry<String, Input> place = field(clause, "type", "boost");
     Input box =
         Literals.withKeys(
             place.getValue(),

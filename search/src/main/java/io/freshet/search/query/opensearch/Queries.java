@@ -172,7 +172,7 @@ final class Queries {
     return switch (name) {
       case "_id" -> Values.ids(values);
       case "_index" ->
-          values.stream().map(Literals::text).anyMatch(mapping.collection()::equals)
+          values.stream().anyMatch(one -> Mapping.fits(Literals.text(one), mapping.collection()))
               ? Nodes.all()
               : Nodes.none();
       default -> in(name, at, field -> Values.oneOf(field, values, dates));
@@ -200,9 +200,10 @@ final class Queries {
         "include_lower",
         "include_upper",
         "format",
-        "time_zone",
-        BOOST);
-    Dates own = new Dates(settings, mapping.nowMillis());
+        "time_zone", "relation", BOOST);
+// It speaks only of fields that hold ranges.
+Literals.setting(settings, "relation", "intersects", "contains", "within");
+Dates own = new Dates(settings, mapping.nowMillis());
     Values.End lower = end(settings, "gt", "from", "include_lower");
     Values.End upper = end(settings, "lt", "to", "include_upper");
     return in(name, settings, field -> Values.range(field, lower, upper, own));
@@ -236,12 +237,11 @@ final class Queries {
   }
 
   private ObjectNode prefix(String name, Input settings) {
-    Input value = Literals.withKeys(settings, "value", "case_insensitive", BOOST).required("value");
-    return pattern(name, Patterns.escape(Literals.text(value)) + "*", settings);
+    Input value = Literals.withKeys(settings, "value", "case_insensitive", "rewrite", BOOST).required("value"); return pattern(name, Patterns.escape(Literals.text(value)) + "*", settings);
   }
 
   private ObjectNode wildcard(String name, Input settings) {
-    Literals.withKeys(settings, "value", "wildcard", "case_insensitive", BOOST);
+    Literals.withKeys(settings, "value", "wildcard", "case_insensitive", "rewrite", BOOST);
     return pattern(
         name,
         Literals.text(settings.optional("wildcard").orElseGet(() -> settings.required("value"))),
@@ -249,8 +249,8 @@ final class Queries {
   }
 
   private ObjectNode pattern(String name, String pattern, Input settings) {
-    boolean ignoresCase = Literals.flag(settings, "case_insensitive", false);
-    return in(
+    Literals.setting(settings, "rewrite", "constant_score", "constant_score_boolean");
+boolean ignoresCase = Literals.flag(settings, "case_insensitive", false); return in(
         name,
         settings,
         field ->

@@ -44,7 +44,8 @@ final class Ranges {
   }
 
   private static double end(Input given, Shape shape) {
-    return shape.type() == FieldType.TIMESTAMP && !given.json().isNumber()
+    boolean isWritten = !given.json().isNumber() || shape.settings().optional("format").isPresent();
+return shape.type() == FieldType.TIMESTAMP && isWritten
         ? (double) shape.dates().millis(given, false)
         : Literals.number(given);
   }

@@ -26,7 +26,10 @@ record Shape(
     List<Shape> inner,
     Optional<Input> meta) {
 
-  /** What clients with types ask to have before its name. */
+  /** Whether it is a {@code value_count} of {@code _id}, which is asked for as one bucket. */
+boolean countsItems() { return kind.equals("value_count") && type == null; }
+
+/** What clients with types ask to have before its name. */
   String typedName() {
     String prefix =
         !kind.equals("terms")

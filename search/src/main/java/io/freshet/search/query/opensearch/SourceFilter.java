@@ -1,4 +1,6 @@
 package io.freshet.search.query.opensearch;
+import io.freshet.model.config.FieldType;
+import java.util.stream.Stream;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
@@ -56,7 +58,9 @@ public record SourceFilter(boolean isWanted, List<String> includes, List<String>
 
   private static boolean names(List<String> patterns, NamedField field) {
     for (String pattern : patterns) {
-      if (pattern.startsWith(field.name() + ".") && field.spec().type().isHeldAsJson()) {
+      boolean namesACoordinate = field.spec().type() == FieldType.GEO_POINT && !Mapping.fits(pattern, field.name())
+ && Stream.of(".lat", ".lon").filter(part -> Mapping.fits(pattern, field.name() + part)).count() == 1;
+if (namesACoordinate || (pattern.startsWith(field.name() + ".") && field.spec().type().isHeldAsJson())) {
         throw new InvalidInputException(
             "_source: Freshet does not support a part of a field, such as " + Names.quote(pattern));
       }
