@@ -71,7 +71,7 @@ reproduced a short count: the test ignored its load's answer, which had `unavail
 `ConsoleTest.jobsStayScrolledWhileOneFailsWithItsReason` failed once on a machine with a load average of 200. The page kept refreshing, and never showed the job's second report, whose answer the test had ignored.
 That the node refused it for the moment is a guess. The test now sends a report again after a 429 or a 5xx, as an importer does, and prints any other refusal.
 
-`JavaScriptClientsTest.theSearchkitPageWorksInABrowser` once found no highlights. It had waited only for the count of hits, and the page searches at each key, so it probably read the answer to a part of the word. It now waits for the same ten highlights.
+`OutsideClientsTest.theSearchkitPageWorksInABrowser` once found no highlights. It had waited only for the count of hits, and the page searches at each key, so it probably read the answer to a part of the word. It now waits for the same ten highlights.
 
 ## A folder that could not be deleted
 

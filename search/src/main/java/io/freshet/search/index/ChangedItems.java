@@ -42,8 +42,22 @@ public final class ChangedItems {
     return (words[Math.min(ordinal >>> 6, words.length - 1)] >>> ordinal & 1) != 0;
   }
 
+  /** It has every item from this one on. */
+  public int firstOfTheNewer() {
+    return (words.length - 1) * Long.SIZE;
+  }
+
+  public void forEachBelow(int limit, IntConsumer ordinal) {
+    for (int first = 0; first < limit; first += Long.SIZE) {
+      long word = words[Math.min(first >>> 6, words.length - 1)];
+      for (word &= -1L >>> Math.max(0, first + Long.SIZE - limit); word != 0; word &= word - 1) {
+        ordinal.accept(first + Long.numberOfTrailingZeros(word));
+      }
+    }
+  }
+
   /** Names it in a cache, without keeping its bits. */
-  Object identity() {
+  public Object identity() {
     return identity;
   }
 }

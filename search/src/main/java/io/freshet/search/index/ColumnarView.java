@@ -169,6 +169,11 @@ final class ColumnarView implements SearchView {
   }
 
   @Override
+  public @Nullable ChangedItems movedPoints(FieldRef field) {
+    return fields.movedPoints().get(field);
+  }
+
+  @Override
   public Column.Reader hashes() {
     return hashes;
   }

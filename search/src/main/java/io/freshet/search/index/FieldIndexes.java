@@ -59,6 +59,7 @@ final class FieldIndexes implements Closeable {
       ImmutableIntArray textFields,
       Column textLocations,
       ImmutableMap<FieldRef, NumberColumn> numbers,
+      ImmutableMap<FieldRef, ChangedItems> movedPoints,
       ImmutableMap<FieldRef, KeywordIndex.View> keywords,
       PendingGroups.View pending,
       FilterCache.View filters,
@@ -136,6 +137,7 @@ final class FieldIndexes implements Closeable {
   private final WordSplitter splitter = new WordSplitter();
   private final Map<WordAnalysis, WordAnalysis> analyses = new LinkedHashMap<>();
   private final Map<FieldRef, NumberColumn> numbers = new LinkedHashMap<>();
+  private final Map<FieldRef, PointColumn> points = new LinkedHashMap<>();
   private ImmutableMap<FieldRef, NumberColumn> numbersOfViews = ImmutableMap.of();
   private int[] textGroups = {};
   private int owner;
@@ -308,6 +310,13 @@ final class FieldIndexes implements Closeable {
         group.others.add(
             new Other(id, (item, value) -> setKeywords(keyword, item, value.strings(id))));
         return keyword.open(saved);
+      }
+      case GEO_POINT -> {
+        NumberColumn number = addNumbers(ref);
+        PointColumn point = new PointColumn(space.columns(), number);
+        points.put(ref, point);
+        group.others.add(new Other(id, (item, value) -> point.set(item, value.get(id))));
+        group.writes(number.columns().getFirst());
       }
       default -> {
         if (field.many()) {
@@ -578,6 +587,7 @@ final class FieldIndexes implements Closeable {
         textFields,
         text.locations(),
         numbersOfViews,
+        ImmutableMap.copyOf(Maps.transformValues(points, PointColumn::view)),
         ImmutableMap.copyOf(Maps.transformValues(keywords, KeywordIndex::view)),
         pending.view(),
         filters.view(text),

@@ -20,10 +20,12 @@ final class NumberColumn {
     isLowest = columns.column(name + " is lowest");
   }
 
-  void set(int ordinal, @Nullable Object value) {
+  /** Says whether that is a change. */
+  boolean set(int ordinal, @Nullable Object value) {
     long stored = value == null ? 0 : IndexFields.toLong(value) ^ Long.MIN_VALUE;
-    values.set(ordinal, stored);
-    isLowest.set(ordinal, value != null && stored == 0 ? 1 : 0);
+    long lowest = value != null && stored == 0 ? 1 : 0;
+    boolean differs = values.set(ordinal, stored) != stored;
+    return isLowest.set(ordinal, lowest) != lowest || differs;
   }
 
   List<Column> columns() {

@@ -63,6 +63,9 @@ public interface SearchView extends IndexView {
   /** A number field of any items, visible or not. */
   Numbers numbers(FieldRef field);
 
+  /** For a field of points; null if it is newer than the view. */
+  @Nullable ChangedItems movedPoints(FieldRef field);
+
   /** Each item's {@link ItemId#hash}, unsigned, by which ids order. */
   Column.Reader hashes();
 

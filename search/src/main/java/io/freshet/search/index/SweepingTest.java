@@ -48,6 +48,11 @@ public final class SweepingTest implements IntPredicate {
     return new SweepingTest(each, items, () -> numbers.passing(items, test));
   }
 
+  /** The same test, with a quicker way to find all items that pass. */
+  public SweepingTest sweptBy(Supplier<FixedBitSet> quicker) {
+    return new SweepingTest(test, testsLeft, quicker);
+  }
+
   @Override
   public boolean test(int ordinal) {
     if (passing == null) {

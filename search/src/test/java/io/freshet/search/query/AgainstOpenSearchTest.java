@@ -209,18 +209,22 @@ class AgainstOpenSearchTest {
   }
 
   /** Each is something that OpenSearch was seen to answer so. */
-@ParameterizedTest
-@CsvSource(delimiterString = " | ", quoteCharacter = '"', textBlock = """
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " | ",
+      quoteCharacter = '"',
+      textBlock =
+          """
           {'aggs':{'a':{'value_count':{'field':'_id'}}}} | /aggregations/a/value | 360
           {'query':{'term':{'_index':'fresh*'}},'version':false,'timeout':'-1'} | /hits/total/value | 360
           {'aggs':{'a':{'date_range':{'field':'catalog.at','format':'epoch_second','ranges':[{'to':1740787200}]}}}} | /aggregations/a/buckets/0/key | *-1740787200
           {'aggs':{'a':{'date_range':{'field':'catalog.at','format':'YYYY-ww||date','ranges':[{'to':'2021-01-03'}]}}}} | /aggregations/a/buckets/0/key | *-2020-53
           """)
-void aRareSpellingMeansWhatItDoesInOpenSearch(String body, String place, String value) {
-assertThat(search(TestCluster.json(body), Sight.ALL).at(place).asString()).isEqualTo(value);
-}
+  void aRareSpellingMeansWhatItDoesInOpenSearch(String body, String place, String value) {
+    assertThat(search(TestCluster.json(body), Sight.ALL).at(place).asString()).isEqualTo(value);
+  }
 
-private static List<String> ids(JsonNode reply) {
+  private static List<String> ids(JsonNode reply) {
     return reply.at("/hits/hits").findValuesAsString("_id");
   }
 

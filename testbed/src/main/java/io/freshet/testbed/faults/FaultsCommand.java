@@ -244,7 +244,9 @@ public final class FaultsCommand implements Subcommand {
       roles = Nodes.Layout.withSpare(roles);
     }
     Trial.Load load =
-        fault != Fault.UPGRADE ? load() : load().without(Feature.REUSE, Feature.RANKING, Feature.TREES);
+        fault != Fault.UPGRADE
+            ? load()
+            : load().without(Feature.REUSE, Feature.RANKING, Feature.TREES);
     Nodes.Layout layout =
         new Nodes.Layout(roles, port, tls || fault.needsKeys(), without, small, first);
     LocalTrial trial =

@@ -30,7 +30,8 @@ final class SecondCollection implements AutoCloseable {
           Feature.FEED,
           Feature.IMPORT,
           Feature.BACKUP,
-          Feature.RANKING, Feature.TREES);
+          Feature.RANKING,
+          Feature.TREES);
 
   private final Outside outside =
       new Outside(HostAndPort.fromHost("127.0.0.1"), /* withServers= */ false);

@@ -35,7 +35,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
-/** Clients from npm and generated ones, unchanged, against a node with TLS and a key that may only search. */
+/**
+ * Clients from npm and generated ones, unchanged, against a node with TLS and a key that may only
+ * search.
+ */
 @Timeout(300)
 class OutsideClientsTest {
   private static final String YAML =
@@ -176,18 +179,43 @@ class OutsideClientsTest {
   }
 
   @Test
-void aGeneratedJavaClientSearches() throws Exception {
-Path folder = Files.createDirectory(dir.resolve("java"));
-try (InputStream file = Api.class.getResourceAsStream("openapi.yaml")) { Files.copy(file, folder.resolve("openapi.yaml")); }
-String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-run(folder, java, "-XX:TieredStopAtLevel=1", "-jar", Path.of("target/tools/openapi-generator-cli.jar").toAbsolutePath().toString(), "generate",
-"--input-spec", "openapi.yaml", "--generator-name", "java", "--library", "native", "--additional-properties", "containerDefaultToNull=true,useJackson3=true,useJakartaEe=true,openApiNullable=false");
-// The launcher compiles what the program needs, from the folder that it lies in.
-Path program = Files.copy(Path.of("src/test/resources/generated/Searches.java"), folder.resolve("src/main/java/Searches.java"));
-run(folder, java, "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), program.toString());
-}
+  void aGeneratedJavaClientSearches() throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("java"));
+    try (InputStream file = Api.class.getResourceAsStream("openapi.yaml")) {
+      Files.copy(file, folder.resolve("openapi.yaml"));
+    }
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    run(
+        folder,
+        java,
+        "-XX:TieredStopAtLevel=1",
+        "-jar",
+        Path.of("target/tools/openapi-generator-cli.jar").toAbsolutePath().toString(),
+        "generate",
+        "--input-spec",
+        "openapi.yaml",
+        "--generator-name",
+        "java",
+        "--library",
+        "native",
+        "--additional-properties",
+        "containerDefaultToNull=true,useJackson3=true,useJakartaEe=true,openApiNullable=false");
+    // The launcher compiles what the program needs, from the folder that it lies in.
+    Path program =
+        Files.copy(
+            Path.of("src/test/resources/generated/Searches.java"),
+            folder.resolve("src/main/java/Searches.java"));
+    run(
+        folder,
+        java,
+        "-XX:TieredStopAtLevel=1",
+        "-cp",
+        System.getProperty("java.class.path"),
+        program.toString());
+  }
 
-@Test void theSearchkitPageWorksInABrowser() throws Exception {
+  @Test
+  void theSearchkitPageWorksInABrowser() throws Exception {
     try (Browser browser = Browser.openOrSkip()) {
       Process page =
           command(install(Path.of("../examples/searchkit")), "node", "server.js").start();

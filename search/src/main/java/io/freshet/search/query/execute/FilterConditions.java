@@ -15,6 +15,7 @@ import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.Layout;
 import io.freshet.search.query.tree.Earth;
 import io.freshet.search.query.tree.Patterns;
+import io.freshet.search.query.wire.Area;
 import io.freshet.search.query.wire.DependentGroup;
 import io.freshet.search.query.wire.FieldId;
 import io.freshet.search.query.wire.Filter;
@@ -64,6 +65,7 @@ final class FilterConditions {
   private final List<DependentGroup> dependents;
   private final Deadline deadline;
   private final SegmentCache cache;
+  private final ShardSet shards;
   private final SearchMemory.Claim memory;
 
   /** What a condition takes at most, as a bit for each doc. */
@@ -83,6 +85,7 @@ final class FilterConditions {
     this.dependents = search.getDependentsList();
     this.deadline = shards.deadline();
     this.cache = cache;
+    this.shards = shards;
     memory = shards.memory();
     bytesOfACondition = shards.docs() / Byte.SIZE;
     trees = Suppliers.memoize(() -> new QueryTree(search, shards, cache, this));
@@ -196,7 +199,7 @@ final class FilterConditions {
         addPending(filter.getHasText(), holds, ways);
       }
       case AREA -> {
-        ways.add(numbers(filter.getArea().getField(), Earth.within(filter.getArea())));
+        ways.add(area(filter.getArea()));
         addPending(filter.getArea().getField(), holds, ways);
       }
       case KEYWORD_RANGE -> {
@@ -214,6 +217,18 @@ final class FilterConditions {
     }
   }
 
+  private Condition area(Area area) {
+    if (isBesideIds) {
+      return numbers(area.getField(), Earth.within(area));
+    }
+    countCondition();
+    return new AreaCondition(area, shards, cache);
+  }
+
+  private void countCondition() {
+    memory.takeForTree(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+  }
+
   private Condition numberSet(NumberSet set) {
     FieldRef field = Segment.ref(set.getField());
     long[] values = Longs.toArray(set.getValuesList());
@@ -226,7 +241,7 @@ final class FilterConditions {
   }
 
   private Condition numbers(FieldId field, LongPredicate test) {
-    memory.takeForTree(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    countCondition();
     Map<Integer, SweepingTest> byShard = new HashMap<>();
     return segment ->
         byShard
@@ -308,7 +323,7 @@ final class FilterConditions {
   }
 
   private Condition passing(ItemFilter filter) {
-    memory.takeForTree(++conditions > FREE_CONDITIONS ? bytesOfACondition : 0);
+    countCondition();
     return passing(isBesideIds ? filter.fleeting() : filter, deadline);
   }
 

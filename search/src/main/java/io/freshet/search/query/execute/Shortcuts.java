@@ -10,6 +10,7 @@ import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.SegmentView;
+import io.freshet.search.query.tree.Earth;
 import io.freshet.search.query.wire.Boost;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.SortKey;
@@ -34,6 +35,13 @@ final class Shortcuts {
 
   /** With fewer matches for each that would be sampled, reading them all is as quick. */
   private static final int LEAST_MATCHES_PER_SAMPLE = 4;
+
+  /** Measuring so many distances costs about as much as trying the circles. */
+  private static final int FEWEST_MATCHES_FOR_CIRCLES = 4096;
+
+  private static final double[] METERS_OF_CIRCLES = {
+    500, 2e3, 8e3, 32e3, 128e3, 512e3, 2048e3, 8192e3
+  };
 
   private static final long HASHES = 1L << Integer.SIZE;
 
@@ -78,6 +86,9 @@ final class Shortcuts {
     if (kind == SortKey.Kind.KEYWORD) {
       return search.hasAfter() ? null : rankByKeyword(search.getSort(0), matches);
     }
+    if (kind == SortKey.Kind.DISTANCE) {
+      return matches < FEWEST_MATCHES_FOR_CIRCLES ? null : rankByDistance(search.getSort(0));
+    }
     for (int rarity : RARITIES) {
       boolean fills = matches / rarity >= MARGIN * search.getDepth();
       if (kind != SortKey.Kind.SCORE && fills) {
@@ -89,6 +100,23 @@ final class Shortcuts {
             return top;
           }
         }
+      }
+    }
+    return null;
+  }
+
+  /** Looks in ever wider circles, for as long as their items are few. */
+  private @Nullable TopHits rankByDistance(SortKey by) throws IOException {
+    for (double meters : METERS_OF_CIRCLES) {
+      Condition near =
+          new AreaCondition(
+              Earth.circle(by.getOrigin(), meters).setField(by.getField()).build(), shards, cache);
+      if (!shards.segments().stream().allMatch(segment -> near.in(segment).isListed())) {
+        break;
+      }
+      TopHits top = rankAmong(near);
+      if (!top.admits(SortCollector.leadOfDistance(meters, by))) {
+        return top;
       }
     }
     return null;

@@ -105,7 +105,7 @@ final class SortCollector implements MatchCollector {
 
   /** Whether the few items that lead by it can be found by a filter on its field. */
   static boolean isPlain(SortKey by) {
-    return by.getKind() != SortKey.Kind.DISTANCE
+    return (by.getKind() != SortKey.Kind.DISTANCE || !by.getDescending())
         && by.getMissingCase() == SortKey.MissingCase.MISSING_NOT_SET
         && !by.getByLast();
   }
@@ -113,10 +113,13 @@ final class SortCollector implements MatchCollector {
   /** The lead of an item that has this number. */
   static long leadOf(long number, SortKey by) {
     if (by.getKind() == SortKey.Kind.DISTANCE) {
-      return IndexFields.toLong(Earth.meters(by.getOrigin(), number) / by.getMetersPerUnit())
-          ^ flip(by);
+      return leadOfDistance(Earth.meters(by.getOrigin(), number), by);
     }
     return (by.getInMillis() ? 1000 * Math.floorDiv(number, 1000) : number) ^ flip(by);
+  }
+
+  static long leadOfDistance(double meters, SortKey by) {
+    return IndexFields.toLong(meters / by.getMetersPerUnit()) ^ flip(by);
   }
 
   /** The lead of a hit that has this key, or a worse one. */

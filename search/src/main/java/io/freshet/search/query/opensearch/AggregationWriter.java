@@ -52,8 +52,10 @@ record AggregationWriter(JsonGenerator out, boolean typesKeys) {
       shape.meta().ifPresent(meta -> out.writePOJOProperty("meta", meta.json()));
       Aggregation aggregation = Tallies.named(aggregations, shape.name());
       Tally tally = Tallies.named(bucket, shape.name());
-      if (shape.countsItems()) { out.writeNumberProperty("value", tally.getBucketsCount() == 0 ? 0 : tally.getBuckets(0).getCount());
-} else if (Aggregations.FIGURES.contains(shape.kind())) {
+      if (shape.countsItems()) {
+        out.writeNumberProperty(
+            "value", tally.getBucketsCount() == 0 ? 0 : tally.getBuckets(0).getCount());
+      } else if (Aggregations.FIGURES.contains(shape.kind())) {
         writeFigures(shape, aggregation, tally.getFigures());
       } else if (Aggregations.ONE_BUCKET.contains(shape.kind())) {
         writeContents(

@@ -98,8 +98,9 @@ final class Aggregations {
     if (FIGURES.contains(kind) && !inner.isEmpty()) {
       throw given.refuse(kind + " has no buckets, and so takes no aggregations within");
     }
-    boolean countsItems = kind.equals("value_count") && settings.json().path(FIELD).asString("").equals("_id");
-boolean hasField = !countsItems && !List.of("filter", "filters", "global").contains(kind);
+    boolean countsItems =
+        kind.equals("value_count") && settings.json().path(FIELD).asString("").equals("_id");
+    boolean hasField = !countsItems && !List.of("filter", "filters", "global").contains(kind);
     requireKeys(kind, settings);
     NamedField field = hasField ? mapping.ofOneType(settings.required(FIELD)) : null;
     Dates dates =
@@ -220,8 +221,10 @@ boolean hasField = !countsItems && !List.of("filter", "filters", "global").conta
         filters.add(others);
         shape.labels().add(Nodes.object().put("key", otherKey.orElse("_other_")));
       }
-    } else if (shape.countsItems()) { filters.add(Nodes.object());
-} else { own.put("ignore_query", shape.kind().equals("global"));
+    } else if (shape.countsItems()) {
+      filters.add(Nodes.object());
+    } else {
+      own.put("ignore_query", shape.kind().equals("global"));
       filters.add(shape.kind().equals("global") ? Nodes.object() : queries.filter(settings));
     }
     ObjectNode byNumber = own.putObject("filters");
@@ -403,7 +406,9 @@ boolean hasField = !countsItems && !List.of("filter", "filters", "global").conta
                 : List.of(isBucket ? "doc_count" : "value"));
     key.put(
         "by",
-        isBucket || shape.countsItems() ? "count" : !isStats ? shape.kind() : name.equals("count") ? "value_count" : name);
+        isBucket || shape.countsItems()
+            ? "count"
+            : !isStats ? shape.kind() : name.equals("count") ? "value_count" : name);
     return !within.isMissingNode();
   }
 }

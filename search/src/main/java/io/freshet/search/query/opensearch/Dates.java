@@ -1,8 +1,8 @@
 package io.freshet.search.query.opensearch;
-import com.google.common.base.CharMatcher;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.freshet.model.config.Names;
@@ -100,8 +100,9 @@ final class Dates {
 
   private static DateTimeFormatter pattern(String pattern) {
     // Weeks are those of ISO 8601, which Britain has.
-boolean countsWeeks = CharMatcher.anyOf("YwWec").matchesAnyOf(pattern.replaceAll("'[^']*'", ""));
-return DateTimeFormatter.ofPattern(pattern, countsWeeks ? Locale.UK : Locale.ENGLISH);
+    boolean countsWeeks =
+        CharMatcher.anyOf("YwWec").matchesAnyOf(pattern.replaceAll("'[^']*'", ""));
+    return DateTimeFormatter.ofPattern(pattern, countsWeeks ? Locale.UK : Locale.ENGLISH);
   }
 
   private static Format format(String name, Input at) {

@@ -107,7 +107,7 @@ final class Geography {
 
   static ObjectNode box(Input clause, Mapping mapping) {
     Literals.setting(clause, "type", "memory", "indexed");
-Map.Entry<String, Input> place = field(clause, "type", "boost");
+    Map.Entry<String, Input> place = field(clause, "type", "boost");
     Input box =
         Literals.withKeys(
             place.getValue(),

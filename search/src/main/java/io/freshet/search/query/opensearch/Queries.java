@@ -200,10 +200,12 @@ final class Queries {
         "include_lower",
         "include_upper",
         "format",
-        "time_zone", "relation", BOOST);
-// It speaks only of fields that hold ranges.
-Literals.setting(settings, "relation", "intersects", "contains", "within");
-Dates own = new Dates(settings, mapping.nowMillis());
+        "time_zone",
+        "relation",
+        BOOST);
+    // It speaks only of fields that hold ranges.
+    Literals.setting(settings, "relation", "intersects", "contains", "within");
+    Dates own = new Dates(settings, mapping.nowMillis());
     Values.End lower = end(settings, "gt", "from", "include_lower");
     Values.End upper = end(settings, "lt", "to", "include_upper");
     return in(name, settings, field -> Values.range(field, lower, upper, own));
@@ -237,7 +239,10 @@ Dates own = new Dates(settings, mapping.nowMillis());
   }
 
   private ObjectNode prefix(String name, Input settings) {
-    Input value = Literals.withKeys(settings, "value", "case_insensitive", "rewrite", BOOST).required("value"); return pattern(name, Patterns.escape(Literals.text(value)) + "*", settings);
+    Input value =
+        Literals.withKeys(settings, "value", "case_insensitive", "rewrite", BOOST)
+            .required("value");
+    return pattern(name, Patterns.escape(Literals.text(value)) + "*", settings);
   }
 
   private ObjectNode wildcard(String name, Input settings) {
@@ -250,7 +255,8 @@ Dates own = new Dates(settings, mapping.nowMillis());
 
   private ObjectNode pattern(String name, String pattern, Input settings) {
     Literals.setting(settings, "rewrite", "constant_score", "constant_score_boolean");
-boolean ignoresCase = Literals.flag(settings, "case_insensitive", false); return in(
+    boolean ignoresCase = Literals.flag(settings, "case_insensitive", false);
+    return in(
         name,
         settings,
         field ->

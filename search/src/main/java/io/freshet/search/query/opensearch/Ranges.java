@@ -45,7 +45,7 @@ final class Ranges {
 
   private static double end(Input given, Shape shape) {
     boolean isWritten = !given.json().isNumber() || shape.settings().optional("format").isPresent();
-return shape.type() == FieldType.TIMESTAMP && isWritten
+    return shape.type() == FieldType.TIMESTAMP && isWritten
         ? (double) shape.dates().millis(given, false)
         : Literals.number(given);
   }

@@ -27,9 +27,11 @@ record Shape(
     Optional<Input> meta) {
 
   /** Whether it is a {@code value_count} of {@code _id}, which is asked for as one bucket. */
-boolean countsItems() { return kind.equals("value_count") && type == null; }
+  boolean countsItems() {
+    return kind.equals("value_count") && type == null;
+  }
 
-/** What clients with types ask to have before its name. */
+  /** What clients with types ask to have before its name. */
   String typedName() {
     String prefix =
         !kind.equals("terms")

@@ -1,12 +1,11 @@
 package io.freshet.search.query.opensearch;
-import io.freshet.model.config.FieldType;
-import java.util.stream.Stream;
 
 import io.freshet.model.Cell;
 import io.freshet.model.Fields;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
+import io.freshet.model.config.FieldType;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.json.RecordWriter;
@@ -14,6 +13,7 @@ import io.freshet.search.query.request.Input;
 import io.freshet.search.query.request.NamedField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -58,9 +58,15 @@ public record SourceFilter(boolean isWanted, List<String> includes, List<String>
 
   private static boolean names(List<String> patterns, NamedField field) {
     for (String pattern : patterns) {
-      boolean namesACoordinate = field.spec().type() == FieldType.GEO_POINT && !Mapping.fits(pattern, field.name())
- && Stream.of(".lat", ".lon").filter(part -> Mapping.fits(pattern, field.name() + part)).count() == 1;
-if (namesACoordinate || (pattern.startsWith(field.name() + ".") && field.spec().type().isHeldAsJson())) {
+      boolean namesACoordinate =
+          field.spec().type() == FieldType.GEO_POINT
+              && !Mapping.fits(pattern, field.name())
+              && Stream.of(".lat", ".lon")
+                      .filter(part -> Mapping.fits(pattern, field.name() + part))
+                      .count()
+                  == 1;
+      if (namesACoordinate
+          || (pattern.startsWith(field.name() + ".") && field.spec().type().isHeldAsJson())) {
         throw new InvalidInputException(
             "_source: Freshet does not support a part of a field, such as " + Names.quote(pattern));
       }

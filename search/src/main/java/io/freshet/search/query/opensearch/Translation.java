@@ -1,6 +1,6 @@
 package io.freshet.search.query.opensearch;
-import com.google.common.collect.ObjectArrays;
 
+import com.google.common.collect.ObjectArrays;
 import io.freshet.search.query.request.Input;
 import io.freshet.search.query.request.NamedField;
 import java.util.List;
@@ -26,10 +26,10 @@ final class Translation {
     "aggs",
     "aggregations",
     "timeout"
-};
+  };
 
-/** Some clients send these whether or not they were asked for, and only false is supported. */
-private static final String[] SWITCHES = {"explain", "version", "seq_no_primary_term", "profile"};
+  /** Some clients send these whether or not they were asked for, and only false is supported. */
+  private static final String[] SWITCHES = {"explain", "version", "seq_no_primary_term", "profile"};
 
   final ObjectNode search = Nodes.object();
   final int from;
@@ -46,7 +46,9 @@ private static final String[] SWITCHES = {"explain", "version", "seq_no_primary_
 
   Translation(Input body, Mapping mapping) {
     Literals.withKeys(body, ObjectArrays.concat(KEYS, SWITCHES, String.class));
-for (String key : SWITCHES) { Literals.setting(body, key, "false"); }
+    for (String key : SWITCHES) {
+      Literals.setting(body, key, "false");
+    }
     Queries queries = new Queries(mapping);
     body.optional("query").ifPresent(query -> search.set("query", queries.translate(query)));
     body.optional("post_filter")
@@ -68,7 +70,11 @@ for (String key : SWITCHES) { Literals.setting(body, key, "false"); }
         .put("sort_values", true);
     mostCounted = body.optional("track_total_hits").map(Translation::mostCounted).orElse(MOST_HITS);
     search.put("count", mostCounted >= 0);
-    body.optional("timeout").filter(span -> !Literals.text(span).equals("-1")).map(Dates::span).filter(millis -> millis > 0).ifPresent(millis -> search.put("timeout_ms", Math.min(millis, 60_000)));
+    body.optional("timeout")
+        .filter(span -> !Literals.text(span).equals("-1"))
+        .map(Dates::span)
+        .filter(millis -> millis > 0)
+        .ifPresent(millis -> search.put("timeout_ms", Math.min(millis, 60_000)));
     sorts = new Sorts(body, mapping);
     sorts.addTo(search, body);
     source = body.optional("_source").map(SourceFilter::of).orElse(SourceFilter.ALL);

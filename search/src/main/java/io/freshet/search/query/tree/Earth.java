@@ -19,8 +19,8 @@ public final class Earth {
     return SloppyMath.haversinMeters(
         from.getLat(),
         from.getLon(),
-        GeoEncodingUtils.decodeLatitude((int) (point >> Integer.SIZE)),
-        GeoEncodingUtils.decodeLongitude((int) point));
+        GeoEncodingUtils.decodeLatitude(Box.latOf(point)),
+        GeoEncodingUtils.decodeLongitude(Box.lonOf(point)));
   }
 
   public static Area.Builder circle(Point centre, double meters) {
@@ -36,20 +36,10 @@ public final class Earth {
         .setEast(box.maxLon);
   }
 
-  /** The edges are rounded as points are, so a point that was written on an edge is inside. */
   public static LongPredicate within(Area area) {
-    int south = GeoEncodingUtils.encodeLatitude(area.getSouth());
-    int north = GeoEncodingUtils.encodeLatitude(area.getNorth());
-    int west = GeoEncodingUtils.encodeLongitude(area.getWest());
-    int east = GeoEncodingUtils.encodeLongitude(area.getEast());
-    boolean wraps = area.getWest() > area.getEast();
-    return point -> {
-      int lat = (int) (point >> Integer.SIZE);
-      int lon = (int) point;
-      // One comparison, which most points fail, so that the processor foresees it.
-      return Integer.compareUnsigned(lat - south, north - south) <= 0
-          && (wraps ? lon >= west || lon <= east : lon >= west && lon <= east)
-          && (!area.hasCentre() || meters(area.getCentre(), point) <= area.getMeters());
-    };
+    Box box = Box.around(area);
+    return point ->
+        box.contains(point)
+            && (!area.hasCentre() || meters(area.getCentre(), point) <= area.getMeters());
   }
 }

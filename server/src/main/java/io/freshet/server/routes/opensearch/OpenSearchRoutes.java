@@ -77,12 +77,13 @@ public final class OpenSearchRoutes {
         routes.add(route(method, start + "/_search", ofSearch, this::search));
         routes.add(route(method, start + "/_msearch", Parameters.OF_STYLE, this::searchEach));
         routes.add(route(method, start + "/_count", Parameters.OF_QUERY, this::count));
-        routes.add(route(method, start + "/_mget", Parameters.OF_SOURCE, this::getEach)); }
-routes.add(route(HttpMethod.GET, start + "/_mapping", List.of(), OpenSearchRoutes::describe));
+        routes.add(route(method, start + "/_mget", Parameters.OF_SOURCE, this::getEach));
+      }
+      routes.add(route(HttpMethod.GET, start + "/_mapping", List.of(), OpenSearchRoutes::describe));
     }
     routes.add(route(HttpMethod.GET, "/{collections}/_doc/{id}", Parameters.OF_SOURCE, this::get));
     routes.add(route(HttpMethod.GET, "/{collections}", List.of(), OpenSearchRoutes::describe));
-    
+
     routes.add(
         route(HttpMethod.GET, "", List.of(), (exchange, _) -> completedFuture(info(exchange))));
     return routes;

@@ -151,16 +151,25 @@ final class AnswerCheck {
     if (!ranks.equals(ranks.stream().sorted(Comparator.reverseOrder()).toList())) {
       return "is not sorted by the values that it shows";
     }
-    if (question.kind() == Question.Kind.TREE && !hasBucketsOf(hits, json)) { return "has buckets unlike its hits"; }
-return top || facetOf(hits).equals(facetOf(json)) ? null : "has facets unlike its hits";
+    if (question.kind() == Question.Kind.TREE && !hasBucketsOf(hits, json)) {
+      return "has buckets unlike its hits";
+    }
+    return top || facetOf(hits).equals(facetOf(json)) ? null : "has facets unlike its hits";
   }
 
   private static boolean hasBucketsOf(List<Shown> hits, JsonNode answer) {
-return DashboardCheck.areBuckets(answer.at("/aggregations/origins/buckets"), "count", "/aggregations/ranks",
- hits.stream().collect(Collectors.groupingBy(hit -> hit.fields(Group.CATALOG).path("origin").asString(""), Collectors.summarizingLong(hit -> hit.version(Group.CATALOG)))));
-}
+    return DashboardCheck.areBuckets(
+        answer.at("/aggregations/origins/buckets"),
+        "count",
+        "/aggregations/ranks",
+        hits.stream()
+            .collect(
+                Collectors.groupingBy(
+                    hit -> hit.fields(Group.CATALOG).path("origin").asString(""),
+                    Collectors.summarizingLong(hit -> hit.version(Group.CATALOG)))));
+  }
 
-private static Map<String, Long> facetOf(List<Shown> hits) {
+  private static Map<String, Long> facetOf(List<Shown> hits) {
     return hits.stream()
         .map(hit -> hit.fields(Group.CATALOG).path("origin").asString(""))
         .collect(Collectors.groupingBy(origin -> origin, Collectors.counting()));

@@ -87,7 +87,7 @@ public final class Checker {
     new ScriptCheck(timed, findings).check(events);
     new SightCheck(findings).check(events);
     new DashboardCheck(findings).check(Event.only(Event.Dashboard.class, events));
-TimeCheck.check(events, findings);
+    TimeCheck.check(events, findings);
     finalState.requireWholePass();
 
     List<Event.Read> reads = Event.only(Event.Read.class, events);

@@ -46,9 +46,11 @@ final class DashboardCheck {
                 Collectors.groupingBy(
                     hit -> hit.at("/_source/catalog/origin").asString(),
                     Collectors.summarizingLong(DashboardCheck::rank)));
-    if (hits.stream().map(DashboardCheck::name).distinct().count() != reply.at("/hits/total/value").asLong()
+    if (hits.stream().map(DashboardCheck::name).distinct().count()
+            != reply.at("/hits/total/value").asLong()
         || !ranks.equals(ranks.stream().sorted(Comparator.reverseOrder()).toList())
-        || !areBuckets(reply.at("/aggregations/origins/buckets"), "doc_count", "/ranks", byOrigin)) {
+        || !areBuckets(
+            reply.at("/aggregations/origins/buckets"), "doc_count", "/ranks", byOrigin)) {
       findings.add(Promise.TRUE_ANSWERS, "its hits, total and buckets disagree: " + answer);
     }
     for (JsonNode hit : hits) {

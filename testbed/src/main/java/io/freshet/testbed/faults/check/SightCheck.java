@@ -87,7 +87,9 @@ final class SightCheck {
     } else if (!isFeed) {
       served.raise(id, fitting[0], look);
       long due = overdue.get(id).position();
-      if (fitting[fitting.length - 1] < due && look.json().findValues("lagging").isEmpty() && look.json().at("/freshet/lagging_collections").isEmpty()) {
+      if (fitting[fitting.length - 1] < due
+          && look.json().findValues("lagging").isEmpty()
+          && look.json().at("/freshet/lagging_collections").isEmpty()) {
         findings.add(
             Promise.NOT_SILENTLY_STALE,
             "%s shows %s %s, and not yet step %d".formatted(look, id, sighting.text(), due));

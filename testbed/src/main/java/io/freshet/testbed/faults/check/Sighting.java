@@ -41,8 +41,10 @@ record Sighting(String id, String text, Predicate<Reel> fits) {
         case FEED -> reply.path("entries").forEach(this::entry);
         case BY_ID, PIN -> page(reply, one);
         case FACET -> buckets(reply.at("/facets/reel.mark/buckets"), "value", "count");
-case BUCKETS -> buckets(reply.at("/aggregations/all/buckets/0/aggregations/marks/buckets"), "key", "count");
-case OPENSEARCH -> buckets(reply.at("/aggregations/all/marks/buckets"), "key", "doc_count");
+        case BUCKETS ->
+            buckets(
+                reply.at("/aggregations/all/buckets/0/aggregations/marks/buckets"), "key", "count");
+        case OPENSEARCH -> buckets(reply.at("/aggregations/all/marks/buckets"), "key", "doc_count");
         case SUGGESTION ->
             inSight(
                 request.id(),
@@ -111,10 +113,10 @@ case OPENSEARCH -> buckets(reply.at("/aggregations/all/marks/buckets"), "key", "
     }
 
     private void buckets(JsonNode buckets, String key, String count) {
-leftOut(Reel.IDS, buckets.valueStream().map(one -> bucket(one, key, count)).toList());
-}
+      leftOut(Reel.IDS, buckets.valueStream().map(one -> bucket(one, key, count)).toList());
+    }
 
-private String bucket(JsonNode bucket, String key, String count) {
+    private String bucket(JsonNode bucket, String key, String count) {
       List<String> mark = Splitter.on('@').splitToList(bucket.path(key).asString());
       String id = mark.getFirst();
       long edition = Long.parseLong(mark.getLast());

@@ -38,7 +38,9 @@ final class Analyst implements Client {
         random -> {
           Item.Pool pool = Item.WATCHED.get(random.nextInt(Item.WATCHED.size()));
           List<Item> items =
-              IntStream.range(0, pool.size).mapToObj(number -> new Item(run, pool, number)).toList();
+              IntStream.range(0, pool.size)
+                  .mapToObj(number -> new Item(run, pool, number))
+                  .toList();
           return random.nextBoolean()
               ? () -> recorder.ask(recorder.nextNode(), new Question(Question.Kind.TREE, items, 0))
               : () -> askAllCollections(items.getFirst().poolName());

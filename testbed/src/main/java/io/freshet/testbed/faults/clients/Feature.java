@@ -23,8 +23,8 @@ public enum Feature {
   REUSE,
   /** The same search through all nodes at once. */
   RANKING,
-/** Query trees, aggregations and {@code /es}. */
-TREES;
+  /** Query trees, aggregations and {@code /es}. */
+  TREES;
 
   @Override
   public String toString() {

@@ -82,7 +82,7 @@ public record FeatureClients(
       case REUSE -> new IdReuser(scripted(), outside.services(), run, null);
       case RANKING -> new Comparer(recorder, http, operator);
       case TREES -> new Analyst(recorder, http, run);
-case KEYS -> new KeyHolder(recorder, http, operator, run);
+      case KEYS -> new KeyHolder(recorder, http, operator, run);
     };
   }
 }

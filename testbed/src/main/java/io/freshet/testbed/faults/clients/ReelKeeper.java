@@ -77,7 +77,12 @@ final class ReelKeeper implements Client {
   private Runnable anyLook(Random random) {
     Reader reader = any(List.of(Reader.values()), random);
     Angle angle = random.nextInt(5) == 0 ? Angle.GET : any(List.of(Angle.values()), random);
-Event.Look.Request request = new Event.Look.Request(reader, angle, any(Reel.IDS, random), random.nextInt(10) < (reader.maySeeHidden() ? 7 : 1) && angle != Angle.OPENSEARCH);
+    Event.Look.Request request =
+        new Event.Look.Request(
+            reader,
+            angle,
+            any(Reel.IDS, random),
+            random.nextInt(10) < (reader.maySeeHidden() ? 7 : 1) && angle != Angle.OPENSEARCH);
     return () -> look(recorder.nextNode(), request, false);
   }
 
@@ -103,7 +108,7 @@ Event.Look.Request request = new Event.Look.Request(reader, angle, any(Reel.IDS,
           case GET -> "/v1/items/" + request.id() + "?include_hidden=" + request.withHidden();
           case FEED -> "/v1/feed/records" + recentCursor(node);
           case SEVERAL -> "/v1/searches";
-case OPENSEARCH -> "/es/default/_search";
+          case OPENSEARCH -> "/es/default/_search";
           default -> "/v1/search";
         };
     String body =

@@ -23,14 +23,17 @@ public enum Angle {
   NEIGHBOURS_OF_ITEM("'vector': {'field': 'reel.look', 'id': 'ID'}"),
   /** It is sent twice in one request. */
   SEVERAL("'q': 'footage', 'count': true"),
-  TREE("'query': {'any': [{'pattern': 'foot*'}], 'none': [{'filter': {'reel.rank': {'lt': 0}}}]}, 'count': true"),
-/** The buckets drop the search's query, and must keep the key's filter. */
-BUCKETS("'query': {'words': 'unheard'}, 'aggregations': {'all': {'filters': {'0': {}}, 'ignore_query': true,"
- + " 'aggregations': {'marks': {'values': 'reel.mark', 'size': 100}}}}"),
-/** The same through {@code /es}, which never shows hidden items. */
-OPENSEARCH("'query': {'match_none': {}}, 'aggs': {'all': {'global': {},"
- + " 'aggs': {'marks': {'terms': {'field': 'reel.mark', 'size': 100}}}}}"),
-WORDS_OF_DEAL("'q': 'confidential', 'count': true"),
+  TREE(
+      "'query': {'any': [{'pattern': 'foot*'}], 'none': [{'filter': {'reel.rank': {'lt': 0}}}]}, 'count': true"),
+  /** The buckets drop the search's query, and must keep the key's filter. */
+  BUCKETS(
+      "'query': {'words': 'unheard'}, 'aggregations': {'all': {'filters': {'0': {}}, 'ignore_query': true,"
+          + " 'aggregations': {'marks': {'values': 'reel.mark', 'size': 100}}}}"),
+  /** The same through {@code /es}, which never shows hidden items. */
+  OPENSEARCH(
+      "'query': {'match_none': {}}, 'aggs': {'all': {'global': {},"
+          + " 'aggs': {'marks': {'terms': {'field': 'reel.mark', 'size': 100}}}}}"),
+  WORDS_OF_DEAL("'q': 'confidential', 'count': true"),
   SEARCH_IN_DEAL("'q': 'confidential', 'search_in': ['deal.terms']"),
   FILTER_BY_DEAL("'filter': {'deal.rank': {'gte': 0}}"),
   SORT_BY_DEAL("'q': 'footage', 'sort': ['deal.rank']"),
@@ -38,7 +41,7 @@ WORDS_OF_DEAL("'q': 'confidential', 'count': true"),
   RERANK_BY_DEAL("'q': 'footage', 'rerank': {'score': 'deal.rank'}"),
   FACET_OF_DEAL("'q': 'footage', 'facets': ['deal.tier']"),
   BUCKETS_OF_DEAL("'q': 'footage', 'aggregations': {'ranks': {'stats': 'deal.rank'}}"),
-HIGHLIGHT_OF_DEAL("'q': 'footage', 'highlight': ['deal.terms']");
+  HIGHLIGHT_OF_DEAL("'q': 'footage', 'highlight': ['deal.terms']");
 
   private final String members;
 
@@ -53,6 +56,8 @@ HIGHLIGHT_OF_DEAL("'q': 'footage', 'highlight': ['deal.terms']");
   public ObjectNode search(String id, boolean withHidden) {
     String text = members.replace('\'', '"').replace("ID", id).replace("WORD", Reel.word(id));
     ObjectNode search = JsonMapper.shared().readTree("{" + text + "}").asObject();
-return this == OPENSEARCH ? search : search.put("limit", 2 * Reel.IDS.size()).put("include_hidden", withHidden);
+    return this == OPENSEARCH
+        ? search
+        : search.put("limit", 2 * Reel.IDS.size()).put("include_hidden", withHidden);
   }
 }

@@ -212,9 +212,9 @@ public sealed interface Event {
   }
 
   /** An answer of {@code /es} over all collections, with hits and their buckets. */
-record Dashboard(int node, long start, long end, int status, String body) implements Event {}
+  record Dashboard(int node, long start, long end, int status, String body) implements Event {}
 
-/**
+  /**
    * A read of the {@link Programme}.
    *
    * @param elapsed since its tick 0, by a true clock at the read's end

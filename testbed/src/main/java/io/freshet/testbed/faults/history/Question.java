@@ -1,9 +1,9 @@
 package io.freshet.testbed.faults.history;
-import tools.jackson.databind.json.JsonMapper;
 
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -35,9 +35,10 @@ public record Question(
     TOKEN,
     /** All that have an embedding, the nearest to {@link #vector} first. */
     NEAR,
-    /** Follows an import at the rank, and must show all of it. */ IMPORTED,
-/** A whole pool, found by a query tree, with the figures of its ranks by origin. */
-TREE
+    /** Follows an import at the rank, and must show all of it. */
+    IMPORTED,
+    /** A whole pool, found by a query tree, with the figures of its ranks by origin. */
+    TREE
   }
 
   public record Awaited(Lane lane, long position, String token) {}
@@ -45,7 +46,8 @@ TREE
   public static final int TOP_HITS = 5;
   public static final int MAX_HITS = 1000;
 
-private static final String TREE_AND_BUCKETS = """
+  private static final String TREE_AND_BUCKETS =
+      """
       {"query": {"all": [{"phrase": "long stored", "slop": 4, "in": "catalog.title"}],
                  "any": [{"pattern": "tit?e"}, {"words": "unheard"}],
                  "none": [{"filter": {"catalog.rank": {"lt": 0}}}]},
@@ -118,7 +120,7 @@ private static final String TREE_AND_BUCKETS = """
       case TOKEN -> filter.put("tokens.words", Group.word(rank));
       case IMPORTED -> search.putArray("fields").add("catalog");
       case TREE -> search.setAll(JsonMapper.shared().readTree(TREE_AND_BUCKETS).asObject());
-case STAGED, GET, BY_IDS, POOL, TOP, NEAR -> {}
+      case STAGED, GET, BY_IDS, POOL, TOP, NEAR -> {}
     }
     if (kind == Kind.TOP || kind == Kind.COUNT) {
       search.put("limit", kind == Kind.TOP ? TOP_HITS : 0);

@@ -76,7 +76,7 @@ class SightCheckTest {
       value = {
         "VIEWER | FACET | {'facets': {'reel.mark': {'buckets': [{'value': 'reel-0@9', 'count': 1}]}}}",
         "VIEWER | OPENSEARCH | {'aggregations': {'all': {'marks': {'buckets': [{'key': 'reel-0@9', 'doc_count': 1}]}}}}",
-"VIEWER | WORDS | {'hits': [], 'total': 1}",
+        "VIEWER | WORDS | {'hits': [], 'total': 1}",
         "VIEWER | FEED | {'entries': []}",
         "PARTNER | WORDS_OF_DEAL | {'hits': [], 'total': 1}",
         "PARTNER | SORT_BY_DEAL | {'hits': []}"
