@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
  * @param tookMs from the request's arrival at the node until its hits were there
  * @param requestId under which the node logs the request, if it was slow
  * @param profile the time by stage, if the query asked for that
+ * @param aggregations by their names in the query
  */
 public record SearchReply(
     List<Item> hits,
@@ -31,8 +32,9 @@ public record SearchReply(
     @Nullable String cut,
     double tookMs,
     @Nullable String requestId,
-    @Nullable JsonNode profile) {
-  public SearchReply {
-    staleSources = Objects.requireNonNullElse(staleSources, List.of());
-  }
+    @Nullable JsonNode profile, @Nullable JsonNode aggregations) { public SearchReply { staleSources = Objects.requireNonNullElse(staleSources, List.of()); }
+
+/** Without aggregations, as release 0.6.0 had it. */
+public SearchReply(List<Item> hits, @Nullable String next, @Nullable Long total, @Nullable JsonNode facets, boolean partial, boolean lagging, List<String> staleSources, @Nullable String suggestion, @Nullable String cut, double tookMs, @Nullable String requestId, @Nullable JsonNode profile) {
+this(hits, next, total, facets, partial, lagging, staleSources, suggestion, cut, tookMs, requestId, profile, null); }
 }

@@ -1,4 +1,10 @@
 package io.freshet.testbed.api;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.MergedReply;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import static java.util.Objects.requireNonNull;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,11 +71,21 @@ class OpenSearchApiTest {
       assertThat(near.at("/1/sort/0").asDouble()).isBetween(143.0, 144.0);
       assertThat(near.at("/1/_source/catalog/place").toString())
           .isEqualTo("{\"lat\":47.1,\"lon\":15.4}");
-      searchBesideChannels(node);
+      searchBesideChannels(node, cluster.url(0));
     }
   }
 
-  private void searchBesideChannels(Caller node) throws IOException {
+  private static void mergeWithTheJavaClient(String url) {
+try (FreshetClient client = FreshetClient.builder(url).build()) {
+List<?> searches = Stream.of("default", "channels").map(name -> Map.of("collection", name, "sort", List.of("catalog.size:desc"), "aggregations", Map.of("sizes", Map.of("stats", "catalog.size")))).toList();
+MergedReply merged = client.searchMerged(searches, MergedReply.By.SORT, 1, 2);
+
+assertThat(merged.hits()).map(hit -> hit.collection() + "/" + hit.id() + " " + hit.sortValues()).containsExactly("channels/graz [10]", "default/oslo [7]");
+assertThat(merged.results()).map(one -> requireNonNull(one.aggregations()).at("/sizes/sum").asInt()).containsExactly(31, 10);
+}
+}
+
+private void searchBesideChannels(Caller node, String url) throws IOException {
     Path yaml =
         Files.writeString(
             dir.resolve("channels.yaml"), YAML.replace("place: geo_point", "fans: long"));
@@ -102,7 +118,8 @@ class OpenSearchApiTest {
     assertThat(both.at("/aggregations/kinds/buckets").toString().replace('"', '\''))
         .isEqualTo(
             "[{'key':'town','doc_count':3,'fans':{'value':5.0}},{'key':'city','doc_count':2,'fans':{'value':0.0}}]");
-    assertThat(node.get("/es/absent/_search").json().at("/error/type").asString())
+    mergeWithTheJavaClient(url);
+assertThat(node.get("/es/absent/_search").json().at("/error/type").asString())
         .isEqualTo("index_not_found_exception");
     assertThat(
             node.get("/es/default,absent/_count?ignore_unavailable=true")

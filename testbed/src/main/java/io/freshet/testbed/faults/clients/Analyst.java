@@ -15,7 +15,7 @@ final class Analyst implements Client {
   private static final String DASHBOARD =
       """
       {"size": 1000, "_source": ["catalog.rank", "catalog.origin"], "sort": {"catalog.rank": "desc"},
-       "query": {"bool": {"filter": {"term": {"catalog.pool": "%s"}},
+       "query": {"bool": {"filter": {"term": {"catalog.pool": "POOL"}},
                           "must": {"match": {"catalog.title": {"query": "titel", "fuzziness": 1}}}}},
        "aggs": {"origins": {"terms": {"field": "catalog.origin"},
                             "aggs": {"ranks": {"stats": {"field": "catalog.rank"}}}}}}\
@@ -51,7 +51,7 @@ final class Analyst implements Client {
     int node = recorder.nextNode();
     long start = recorder.now();
     Http.Reply reply =
-        http.call(node, "POST", "/es/_search", DASHBOARD.formatted(pool).getBytes(UTF_8));
+        http.call(node, "POST", "/es/_search", DASHBOARD.replace("POOL", pool).getBytes(UTF_8));
     recorder.add(
         new Event.Dashboard(
             node, start, recorder.now(), reply.status(), new String(reply.body(), UTF_8)));
