@@ -87,7 +87,13 @@ public final class BackupCommand extends RemoteCommand {
                 "freshet: the collection " + name + " was not backed up: " + failure.getMessage());
       }
     }
-    if (!results.isEmpty()) {
+    // No run prunes these, since they may be the last copies of their items.
+for (FolderContents.Held held : FolderContents.read(folder).collections()) {
+if (held.dropped() && new BackupFolder(held.in(folder)).newest().isPresent()) {
+lines.add("%s still holds the dropped collection %s. Remove it once you no longer need it.".formatted(held.in(folder), held.name()));
+}
+}
+if (!results.isEmpty()) {
       print(FolderContents.summary(results), _ -> lines.forEach(this::say));
     }
     return results.size() == names.size() ? 0 : 1;
