@@ -1,10 +1,10 @@
 package io.freshet.client;
-import java.util.Locale;
 
 import io.freshet.client.rotation.Urgency;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -179,17 +179,21 @@ public final class FreshetClient implements AutoCloseable {
   }
 
   /**
- * Merges the hits of several searches into one list, and gives a page of that.
- *
- * @param queries as for {@link #searchAll}, but without a {@code limit}, an {@code offset} or {@code after}
- */
-public MergedReply searchMerged(List<?> queries, MergedReply.By by, int offset, int limit) {
-Map<String, ?> merge = Map.of("by", by.name().toLowerCase(Locale.ROOT), "offset", offset, "limit", limit);
-Request request = Request.of("POST", "/v1/searches").withJson(Map.of("searches", queries, "merge", merge));
-return Wire.REPLIES.readValue(gateways.call(request.safeToRepeat(), Urgency.READ), MergedReply.class);
-}
+   * Merges the hits of several searches into one list, and gives a page of that.
+   *
+   * @param queries as for {@link #searchAll}, but without a {@code limit}, an {@code offset} or
+   *     {@code after}
+   */
+  public MergedReply searchMerged(List<?> queries, MergedReply.By by, int offset, int limit) {
+    Map<String, ?> merge =
+        Map.of("by", by.name().toLowerCase(Locale.ROOT), "offset", offset, "limit", limit);
+    Request request =
+        Request.of("POST", "/v1/searches").withJson(Map.of("searches", queries, "merge", merge));
+    return Wire.REPLIES.readValue(
+        gateways.call(request.safeToRepeat(), Urgency.READ), MergedReply.class);
+  }
 
-/** The served record; empty if the item is absent, deleted or hidden. */
+  /** The served record; empty if the item is absent, deleted or hidden. */
   public Optional<Item> item(String id) {
     return readItem(Request.of("GET", "/v1/items/%s", id));
   }

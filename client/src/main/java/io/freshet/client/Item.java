@@ -14,7 +14,8 @@ import tools.jackson.databind.JsonNode;
  * @param hidden in a search with {@code include_hidden}: whether others do not see it
  * @param idSha256 in the feed, in place of the id, of an item that is {@code outside} the key's
  *     filter
- * @param sortValues a hit's values of the sort keys, such as its distance, if the query asked for them
+ * @param sortValues a hit's values of the sort keys, such as its distance, if the query asked for
+ *     them
  * @param collection in a {@link MergedReply}: the collection that the hit is from
  */
 public record Item(
@@ -25,11 +26,25 @@ public record Item(
     @Nullable String visibility,
     @Nullable JsonNode explanation,
     boolean hidden,
-    @Nullable String idSha256, @Nullable JsonNode sortValues, @Nullable String collection) { public Item { groups = Objects.requireNonNullElse(groups, Map.of()); }
+    @Nullable String idSha256,
+    @Nullable JsonNode sortValues,
+    @Nullable String collection) {
+  public Item {
+    groups = Objects.requireNonNullElse(groups, Map.of());
+  }
 
-/** Without sort values and a collection, as release 0.6.0 had it. */
-public Item(String id, Map<String, Group> groups, double score, @Nullable JsonNode highlights, @Nullable String visibility, @Nullable JsonNode explanation, boolean hidden, @Nullable String idSha256) {
-this(id, groups, score, highlights, visibility, explanation, hidden, idSha256, null, null); }
+  /** Without sort values and a collection, as release 0.6.0 had it. */
+  public Item(
+      String id,
+      Map<String, Group> groups,
+      double score,
+      @Nullable JsonNode highlights,
+      @Nullable String visibility,
+      @Nullable JsonNode explanation,
+      boolean hidden,
+      @Nullable String idSha256) {
+    this(id, groups, score, highlights, visibility, explanation, hidden, idSha256, null, null);
+  }
 
   /**
    * One source's part of a record.

@@ -32,9 +32,39 @@ public record SearchReply(
     @Nullable String cut,
     double tookMs,
     @Nullable String requestId,
-    @Nullable JsonNode profile, @Nullable JsonNode aggregations) { public SearchReply { staleSources = Objects.requireNonNullElse(staleSources, List.of()); }
+    @Nullable JsonNode profile,
+    @Nullable JsonNode aggregations) {
+  public SearchReply {
+    staleSources = Objects.requireNonNullElse(staleSources, List.of());
+  }
 
-/** Without aggregations, as release 0.6.0 had it. */
-public SearchReply(List<Item> hits, @Nullable String next, @Nullable Long total, @Nullable JsonNode facets, boolean partial, boolean lagging, List<String> staleSources, @Nullable String suggestion, @Nullable String cut, double tookMs, @Nullable String requestId, @Nullable JsonNode profile) {
-this(hits, next, total, facets, partial, lagging, staleSources, suggestion, cut, tookMs, requestId, profile, null); }
+  /** Without aggregations, as release 0.6.0 had it. */
+  public SearchReply(
+      List<Item> hits,
+      @Nullable String next,
+      @Nullable Long total,
+      @Nullable JsonNode facets,
+      boolean partial,
+      boolean lagging,
+      List<String> staleSources,
+      @Nullable String suggestion,
+      @Nullable String cut,
+      double tookMs,
+      @Nullable String requestId,
+      @Nullable JsonNode profile) {
+    this(
+        hits,
+        next,
+        total,
+        facets,
+        partial,
+        lagging,
+        staleSources,
+        suggestion,
+        cut,
+        tookMs,
+        requestId,
+        profile,
+        null);
+  }
 }

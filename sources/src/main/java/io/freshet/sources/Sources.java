@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.CollectionId;
+import io.freshet.control.IdlePolls;
 import io.freshet.control.Metadata;
 import io.freshet.model.Cell;
 import io.freshet.model.Change;
@@ -249,7 +250,7 @@ public final class Sources implements AutoCloseable {
           reports.serve(() -> deployment);
           errands.serve(this::runErrand);
           view.watch(_ -> mapChanges.release());
-          environment.loop().repeat(IDLE_REFRESH, this::refreshFoldedFields);
+          IdlePolls.repeat(environment.loop(), view, IDLE_REFRESH, this::refreshFoldedFields);
         });
     Activity activity = new Activity("sources", "supervisor", environment.meters());
     supervisor = Task.light("sources", activity, this::supervise);

@@ -223,10 +223,14 @@ public final class StagingService {
     return replica == null ? null : replica.leader();
   }
 
-  private long cacheBytesPerShard() {
+  /** This collection's part of the node's room for rows and for waiting writes. */
+  private double shareOfNode() {
     double own = claimOnCache();
-    double share = own == 0 ? 1 / (1 + claimsOfOthers) : own / (own + claimsOfOthers);
-    return (long) (share * Rows.budget(env.bytesFor(HeapShare.ROW_CACHE), localRows))
+    return own == 0 ? 1 / (1 + claimsOfOthers) : own / (own + claimsOfOthers);
+  }
+
+  private long cacheBytesPerShard() {
+    return (long) (shareOfNode() * Rows.budget(env.bytesFor(HeapShare.ROW_CACHE), localRows))
         / replicaCount;
   }
 
@@ -313,7 +317,7 @@ public final class StagingService {
             machine,
             links,
             crowding,
-            leaders::size,
+            () -> (int) Math.ceil(leaders.size() / shareOfNode()),
             nanos -> replicas.reportCut(shard, nanos));
     leaders.put(shard, leader);
     splits.elected(shard, leader);

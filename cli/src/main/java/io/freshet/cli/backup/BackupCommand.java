@@ -88,12 +88,14 @@ public final class BackupCommand extends RemoteCommand {
       }
     }
     // No run prunes these, since they may be the last copies of their items.
-for (FolderContents.Held held : FolderContents.read(folder).collections()) {
-if (held.dropped() && new BackupFolder(held.in(folder)).newest().isPresent()) {
-lines.add("%s still holds the dropped collection %s. Remove it once you no longer need it.".formatted(held.in(folder), held.name()));
-}
-}
-if (!results.isEmpty()) {
+    for (FolderContents.Held held : FolderContents.read(folder).collections()) {
+      if (held.dropped() && new BackupFolder(held.in(folder)).newest().isPresent()) {
+        lines.add(
+            "%s still holds the dropped collection %s. Remove it once you no longer need it."
+                .formatted(held.in(folder), held.name()));
+      }
+    }
+    if (!results.isEmpty()) {
       print(FolderContents.summary(results), _ -> lines.forEach(this::say));
     }
     return results.size() == names.size() ? 0 : 1;

@@ -10,6 +10,7 @@ import com.google.protobuf.StringValue;
 import io.freshet.consensus.Consensus;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.Control;
+import io.freshet.control.IdlePolls;
 import io.freshet.model.json.Json;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Futures;
@@ -145,7 +146,7 @@ public final class Purger {
     env.rpc()
         .serve(
             OBSTACLES, (_, _) -> completedFuture(StringValue.of(String.join("\n", obstacles()))));
-    loop.repeat(IDLE_TICK, this::wake);
+    IdlePolls.repeat(loop, control.view(), IDLE_TICK, this::wake);
   }
 
   private List<String> obstacles() {

@@ -97,7 +97,7 @@ public final class ShardLeader {
       Shard shard,
       LinkWork links,
       Crowding crowding,
-      IntSupplier shardsLedHere,
+      IntSupplier partsOfTheQueues,
       LongConsumer cutCurrentAsOf) {
     this.crowding = crowding;
     this.links = links;
@@ -113,7 +113,7 @@ public final class ShardLeader {
                 1 << 16,
                 env.bytesFor(HeapShare.WAITING_WRITES)
                     / LANES
-                    / Math.max(1, shardsLedHere.getAsInt()));
+                    / Math.max(1, partsOfTheQueues.getAsInt()));
     this.unread = new UnreadWrites(shard, laneBytes);
     this.recentAnswers = new RecentAnswers(env.loop());
     this.electedAtNanos = env.loop().nanoTime();

@@ -1,17 +1,17 @@
 package io.freshet.testbed.api;
-import io.freshet.client.FreshetClient;
-import io.freshet.client.MergedReply;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import static java.util.Objects.requireNonNull;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.client.FreshetClient;
+import io.freshet.client.MergedReply;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -76,16 +76,30 @@ class OpenSearchApiTest {
   }
 
   private static void mergeWithTheJavaClient(String url) {
-try (FreshetClient client = FreshetClient.builder(url).build()) {
-List<?> searches = Stream.of("default", "channels").map(name -> Map.of("collection", name, "sort", List.of("catalog.size:desc"), "aggregations", Map.of("sizes", Map.of("stats", "catalog.size")))).toList();
-MergedReply merged = client.searchMerged(searches, MergedReply.By.SORT, 1, 2);
+    try (FreshetClient client = FreshetClient.builder(url).build()) {
+      List<?> searches =
+          Stream.of("default", "channels")
+              .map(name ->
+                  Map.of(
+                      "collection",
+                      name,
+                      "sort",
+                      List.of("catalog.size:desc"),
+                      "aggregations",
+                      Map.of("sizes", Map.of("stats", "catalog.size"))))
+              .toList();
+      MergedReply merged = client.searchMerged(searches, MergedReply.By.SORT, 1, 2);
 
-assertThat(merged.hits()).map(hit -> hit.collection() + "/" + hit.id() + " " + hit.sortValues()).containsExactly("channels/graz [10]", "default/oslo [7]");
-assertThat(merged.results()).map(one -> requireNonNull(one.aggregations()).at("/sizes/sum").asInt()).containsExactly(31, 10);
-}
-}
+      assertThat(merged.hits())
+          .map(hit -> hit.collection() + "/" + hit.id() + " " + hit.sortValues())
+          .containsExactly("channels/graz [10]", "default/oslo [7]");
+      assertThat(merged.results())
+          .map(one -> requireNonNull(one.aggregations()).at("/sizes/sum").asInt())
+          .containsExactly(31, 10);
+    }
+  }
 
-private void searchBesideChannels(Caller node, String url) throws IOException {
+  private void searchBesideChannels(Caller node, String url) throws IOException {
     Path yaml =
         Files.writeString(
             dir.resolve("channels.yaml"), YAML.replace("place: geo_point", "fans: long"));
@@ -119,7 +133,7 @@ private void searchBesideChannels(Caller node, String url) throws IOException {
         .isEqualTo(
             "[{'key':'town','doc_count':3,'fans':{'value':5.0}},{'key':'city','doc_count':2,'fans':{'value':0.0}}]");
     mergeWithTheJavaClient(url);
-assertThat(node.get("/es/absent/_search").json().at("/error/type").asString())
+    assertThat(node.get("/es/absent/_search").json().at("/error/type").asString())
         .isEqualTo("index_not_found_exception");
     assertThat(
             node.get("/es/default,absent/_count?ignore_unavailable=true")
