@@ -542,6 +542,8 @@
           <!-- A test that states no limit of its own gets this one, so that a hang cannot hold up the run. -->
           <systemPropertyVariables>
             <junit.jupiter.execution.timeout.default>15 m</junit.jupiter.execution.timeout.default>
+            <!-- A test that fails leaves its folder, with the logs of its nodes. -->
+            <junit.jupiter.tempdir.cleanup.mode.default>ON_SUCCESS</junit.jupiter.tempdir.cleanup.mode.default>
           </systemPropertyVariables>
           <forkCount>${test.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>

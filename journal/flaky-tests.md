@@ -82,3 +82,10 @@ Forty repeats all passed. A line that printed each thread that outlived its `Tas
 
 The audit of a lookup counted a repair only if staging answered `applied`. A write that is slow is sent twice, and may then be answered `duplicate`. That this happened in the one failure of `ParentSourcesTest` is inferred.
 The audit now reads the rows again just before it writes, and counts what they still lack, as that of tables does. `LookupTest` applies the write twice, and fails without the change.
+
+## Nodes that outlived their command
+
+At a load average above 100, `ProcessesTest` got `unavailable` for a write just after all its nodes were killed and served again. Its logs were deleted, so the cause is not known.
+A like cluster at a load average of 200 changed each shard's leader three to five times in its first 20 s, which would explain it. The assertion is as it was, and now prints the reason.
+
+JUnit then failed to delete that test's folder. `LocalCluster` had waited only for the killed command, whose nodes end a moment after it. It now waits for them too. A test that fails now leaves its folder, with the nodes' logs.

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -181,8 +182,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends a node as {@code kill -9} does, and returns when it is gone. */
   public void kill(int node) {
-    process(node).handle().ifPresent(ProcessHandle::destroyForcibly);
-    process(node).awaitExit(System.nanoTime() + STOP_LIMIT.toNanos());
+    kill(List.of(process(node)));
+  }
+
+  /** The nodes that a command runs end by themselves, a moment after it. */
+  private void kill(Collection<NodeProcess> commands) {
+    List<NodeProcess> all = new ArrayList<>(commands);
+    if (nodesEach > 1) {
+      commands.forEach(command -> all.addAll(command.children()));
+    }
+    commands.stream()
+        .flatMap(command -> command.handle().stream())
+        .toList()
+        .forEach(ProcessHandle::destroyForcibly);
+    long deadline = System.nanoTime() + STOP_LIMIT.toNanos();
+    all.forEach(process -> process.awaitExit(deadline));
   }
 
   /** Asks a node to stop, and says whether it has done so within 30 seconds. */
@@ -193,8 +207,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends all nodes at the same moment. */
   public void killAll() {
-    handles().forEach(ProcessHandle::destroyForcibly);
-    processes.keySet().forEach(this::kill);
+    kill(List.copyOf(processes.values()));
   }
 
   /** Freezes a node. Its connections stay open. */

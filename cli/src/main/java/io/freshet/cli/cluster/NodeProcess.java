@@ -78,6 +78,14 @@ public record NodeProcess(long pid, Path data) {
         .filter(process -> process.info().commandLine().orElse("").contains(mark(data) + " "));
   }
 
+  /** The nodes that it runs for {@code --processes}. They inherit its mark. */
+  List<NodeProcess> children() {
+    return handle().stream()
+        .flatMap(ProcessHandle::children)
+        .map(child -> new NodeProcess(child.pid(), data))
+        .toList();
+  }
+
   public boolean isRunning() {
     return handle().isPresent();
   }

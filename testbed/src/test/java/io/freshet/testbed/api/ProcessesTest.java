@@ -47,9 +47,7 @@ class ProcessesTest {
       nodes = nodesOf(cluster);
       cluster.kill(0);
       // A process that nobody has waited for yet has no command line.
-      while (nodes.stream().anyMatch(node -> !commandOf(node).isEmpty())) {
-        Thread.sleep(20);
-      }
+      assertThat(nodes).hasSize(3).allMatch(node -> commandOf(node).isEmpty());
       assertThat(Files.readString(cluster.log(0))).contains("[2] ", "starts again in 2 s");
 
       Caller.Run fewer = Caller.freshet("node", "--data", cluster.data(0).toString());
@@ -79,6 +77,6 @@ class ProcessesTest {
 
   private static void assertHasTheItem(Caller caller) {
     Answer again = caller.write(put("a", "catalog", 1, "{}"));
-    assertThat(again.outcomes()).containsExactly("duplicate");
+    assertThat(again.outcomes()).as(again.body()).containsExactly("duplicate");
   }
 }
