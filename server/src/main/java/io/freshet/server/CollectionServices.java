@@ -26,6 +26,7 @@ import io.freshet.staging.Staging;
 import io.freshet.staging.StagingService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a node runs for one collection. Each part sees one configuration and one cut, and knows of
@@ -99,6 +100,11 @@ public final class CollectionServices {
   /** Any thread may call. */
   public Loading loading() {
     return search.loading();
+  }
+
+  /** See {@link SearchReplicas#warmOnce}. */
+  void warmOnce(BooleanSupplier test) {
+    search.warmOnce(test);
   }
 
   public QueryCoordinator queries() {

@@ -55,6 +55,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,14 +142,18 @@ public final class Server implements AutoCloseable {
     Backend backend = node.backend();
     own(backend.sources());
     Backends backends = new Backends(backend);
+    Warming warmUp = new Warming(() -> served(node, backends));
+    Consumer<CollectionServices> opensWhenWarm =
+        each -> each.warmOnce(() -> warmUp.mayOpen(each.id()));
     Set<CollectionWork> others = ConcurrentHashMap.newKeySet();
     started.push(() -> others.forEach(CollectionWork::close));
     unlessStopped(
         CompletableFuture.runAsync(
             () -> {
+              node.collections().forEach(opensWhenWarm);
               node.serveCollections(
                   own -> indexesOf(own, indexes, settings.data()),
-                  services -> start(services, backends, others));
+                  opensWhenWarm.andThen(services -> start(services, backends, others)));
               new History(backends, node.control().samples(), own -> ledShards(node, own));
             },
             environment.loop()));
@@ -157,7 +162,7 @@ public final class Server implements AutoCloseable {
         adminDigest == null
             ? null
             : new Keys(environment, node.control().view(), backend.metadata(), adminDigest);
-    Warming warmUp = own(new Warming(() -> served(node, backends)));
+    own(warmUp);
     warmUp.practiseUnless(node::isSearched);
     List<Route> routes = Api.routes(backends, warmUp, keys, meters, settings.node().roles());
     Door door = keys == null ? Door.forLoopback() : Door.withKeys(keys);

@@ -63,6 +63,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -99,6 +100,7 @@ public final class QueryCoordinator {
   private final LongPages longPages;
   private final WordTables statistics;
   private final WordErasure wordErasure;
+  private final LongAdder searchesOfClients = new LongAdder();
   private final SearchAdmission admission;
 
   /** For the wide searches that run here. Hubs are few, so each sees enough to judge the nodes. */
@@ -189,12 +191,18 @@ public final class QueryCoordinator {
    * @param memory holds the hits, until the caller closes it
    */
   public CompletableFuture<SearchResult> search(JsonNode body, Sight sight, Reservation memory) {
+    searchesOfClients.increment();
     return search(body, sight, memory, ShardsInPlay::of);
+  }
+
+  /** How many have come through this gateway. Any thread may call. */
+  public long searchesOfClients() {
+    return searchesOfClients.sum();
   }
 
   /** For the node's own searches, whose hits it does not keep. */
   public CompletableFuture<SearchResult> search(JsonNode body) {
-    return briefly(memory -> search(body, Sight.ALL, memory));
+    return briefly(memory -> search(body, Sight.ALL, memory, ShardsInPlay::of));
   }
 
   /** For a rehearsal, which should cost other nodes next to nothing. */
@@ -278,6 +286,7 @@ public final class QueryCoordinator {
    */
   public CompletableFuture<List<SearchResult>> searchAll(
       JsonNode body, Sight sight, Reservation memory) {
+    searchesOfClients.increment();
     return refusing(configuration -> {
       Ticket ticket = admission.admit(body, sight.reader());
       long now = present.getAsLong();

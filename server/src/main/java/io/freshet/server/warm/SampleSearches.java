@@ -116,9 +116,12 @@ final class SampleSearches {
    * that comes again, and real ones need that room.
    */
   JsonNode nextCheap() {
+    return nextCheapOrSorted().without("sort");
+  }
+
+  ObjectNode nextCheapOrSorted() {
     ObjectNode search =
-        next(anyOf(categories))
-            .without(List.of("count", "facets", "sort", "match", "prefix", "typos"));
+        next(anyOf(categories)).without(List.of("count", "facets", "match", "prefix", "typos"));
     for (JsonNode condition : search.path("filter")) {
       if (condition instanceof ObjectNode range) {
         range.put("lte", Integer.MAX_VALUE);

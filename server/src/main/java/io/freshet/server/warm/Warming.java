@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.control.ClusterMap;
+import io.freshet.control.CollectionId;
 import io.freshet.control.Role;
 import io.freshet.control.Warmth;
 import io.freshet.runtime.UnavailableException;
@@ -91,6 +92,7 @@ public final class Warming implements WarmUp, AutoCloseable {
 
   private final Backend backend;
   private final Supplier<List<Served>> collections;
+  private final ClusterPractice withTheCluster = new ClusterPractice(this::largest);
   private final AtomicInteger requests = new AtomicInteger();
   private volatile Warmth warmth = Warmth.COLD;
   private final RateLimiter whileWarming = RateLimiter.create(REQUESTS_A_SECOND_WHILE_WARMING);
@@ -269,14 +271,24 @@ public final class Warming implements WarmUp, AutoCloseable {
     isSearched = hasRealSearches;
   }
 
+  /** Whether a closed load may open, as far as this node is concerned. Any thread may call. */
+  public boolean mayOpen(CollectionId collection) {
+    return !withTheCluster.holdsOpening(collection);
+  }
+
   private void stayWarm(Plan plan) throws InterruptedException {
     ExecutorService beside =
-        Executors.newSingleThreadExecutor(
+        Executors.newCachedThreadPool(
             Thread.ofPlatform().name("freshet-practice").daemon().factory());
     try {
       var _ =
           beside.submit(() -> {
             new LoadPractice(this::largest, isSearched, ends -> rehearseAgain(plan, ends)).run();
+            return true;
+          });
+      var _ =
+          beside.submit(() -> {
+            withTheCluster.run();
             return true;
           });
       WordTableKeeper.keepAll(collections);
