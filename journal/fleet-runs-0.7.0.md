@@ -97,3 +97,23 @@ A search took 84 ms at the median and about 215 at the p99 in each ten seconds, 
 
 **The question.** Relays, with gateways that fetch their own hits, begin at 96 shards, and have run at that size only in the simulator. What do a search and a change take there on real machines, and which stage is slowest?
 Can the fleet take the full size's bulk rows, of which 0.6.0 took half? It has 97 shards with only 30 million items, so that the load is short and ranking is cheap, and it switches one setting every 30 s.
+
+**The result.** The build was `891a1353`. Every check passed, and the run took 141 core-hours. The fleet took all 60,000 changes and 168,000 bulk rows a second, which is the full size's share.
+Over 220 s from the first second, a search took 76 ms at the median and 2 s at the p99, and freshness was 226 ms and 2.8 s, as one of four load machines saw them.
+
+The time that the hosts took from the machines swung between 40 and 94 of the 582 cores with a period of a minute, and every figure followed it. So settings can be compared only at the same phase. These are the gateways' samples.
+
+| Ten seconds | Cores taken by hosts | A search: median; p99, ms | Hedges a second |
+|---|---|---|---|
+| The first. About 20,000 searches were refused, and the compiler took 102 cores | 77 | 278; 3,772 | 6,900 |
+| The second | 68 | 90; 251 | 2,000 |
+| Gateways fetch their own hits: at two low points | 49; 59 | 62; 127. 55; 118 | 1,800; 1,400 |
+| The same at two high points | 79; 94 | 112; 260. 86; 205 | 2,400 |
+| **Hubs fetch through relays,** at a low point | 40 | **52; 98** | 530 |
+| Replicas chosen as before, at a low point | 57 | 58; 125 | 1,500 |
+| 10,000 searches a second, of which 1% were refused | 55; 71 | 87; 179. 127; 1,251 | 4,200; 5,900 |
+| A zone frozen. 42,000 were refused, with half of the live cores idle | 36 | 348; 2,110. 541; 2,087 | 7,000 |
+
+- **The gateways' own fetches lose,** though the simulator had them ahead by 10 ms. They cost more packets, and make every node talk to every other.
+- With 300,000 items a shard, a search still cost each shard 110 µs. So over half of the 190 µs of a large shard is fixed.
+- A call's service took 1.3 ms, and the round of ranking 25 to 60. The read of the cut took a hub about 20 ms. The slowest tenth of the machines, which lost 20 to 43% of their time, set both.
