@@ -25,6 +25,11 @@ public interface Cuts {
     return read();
   }
 
+  /** As {@link #readAtOnce}, but it ends a round trip sooner if the keepers disagree. */
+  default CompletableFuture<FoundCut> findAtOnce() {
+    return readAtOnce().thenApply(FoundCut::confirmed);
+  }
+
   /**
    * The time of the cut, in milliseconds since 1970. Once a {@link #read} has ended, it is at or
    * past the time that any node knew when that read began. It is 0 until a configuration needs it.

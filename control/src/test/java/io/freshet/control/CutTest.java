@@ -239,7 +239,7 @@ class CutTest {
     Fence before = seen;
     if (world.random().nextInt(3) > 0) {
       long millis = seenMillis;
-      cuts.read()
+      (world.random().nextBoolean() ? cuts.read() : findAndConfirm(cuts))
           .thenApply(Cut::toFence)
           .thenAccept(cut -> {
             check(before, cut);
@@ -255,6 +255,10 @@ class CutTest {
       Fence least = Fence.of(shard, Math.max(sequence, before.sequence(shard)));
       cuts.release(shard, sequence).thenAccept(cut -> check(least, Fence.of(shard, cut)));
     }
+  }
+
+  private static CompletableFuture<Cut> findAndConfirm(Cuts cuts) {
+    return cuts.findAtOnce().thenCompose(found -> found.confirmed().thenApply(_ -> found.cut()));
   }
 
   private void check(Fence least, Fence cut) {

@@ -3,6 +3,7 @@ package io.freshet.control.cut;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.freshet.control.Cuts;
+import io.freshet.control.FoundCut;
 import io.freshet.control.layout.KeeperPlanner;
 import io.freshet.control.wire.Epoch;
 import io.freshet.model.Cut;
@@ -55,7 +56,20 @@ public final class QuorumCuts implements Cuts {
 
   @Override
   public CompletableFuture<Cut> readAtOnce() {
-    return readEach(Register::readAtOnce);
+    return readEach(range -> range.readAtOnce().result);
+  }
+
+  @Override
+  public CompletableFuture<FoundCut> findAtOnce() {
+    List<CompletableFuture<Void>> confirmations = new ArrayList<>();
+    return readEach(range -> {
+          Round round = range.readAtOnce();
+          confirmations.add(round.confirmed());
+          return round.found;
+        })
+        .thenApply(cut ->
+            new FoundCut(
+                cut, CompletableFuture.allOf(confirmations.toArray(CompletableFuture[]::new))));
   }
 
   private CompletableFuture<Cut> readEach(Function<Register, CompletableFuture<List<Long>>> read) {

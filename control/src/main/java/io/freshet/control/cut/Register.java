@@ -67,20 +67,21 @@ final class Register {
   /** Adds to the next round, and gives its result. */
   CompletableFuture<List<Long>> join(Consumer<Round> addition) {
     nextIsOwn = true;
-    return add(addition);
+    return add(addition).result;
   }
 
   /** Reads in a round of its own, which waits for no other and asks every keeper. */
-  CompletableFuture<List<Long>> readAtOnce() {
+  Round readAtOnce() {
     if (hurried.size() >= MOST_HURRIED) {
-      return join(Round::read);
+      nextIsOwn = true;
+      return add(Round::read);
     }
     Round round = newRound();
     round.readInAHurry();
     hurried.add(round);
     round.result.whenComplete((_, _) -> hurried.remove(round));
     round.start(epoch, List.of());
-    return round.result;
+    return round;
   }
 
   private Round newRound() {
@@ -92,6 +93,7 @@ final class Register {
     // Many wait on this round, so it asks every keeper, and a frozen one delays nobody.
     nextIsShared = true;
     return add(Round::read)
+        .result
         .thenApply(sequences -> {
           if (epoch.getNumber() != epochNumber) {
             throw new UnavailableException("the cut is in another epoch here");
@@ -100,12 +102,12 @@ final class Register {
         });
   }
 
-  private CompletableFuture<List<Long>> add(Consumer<Round> addition) {
+  private Round add(Consumer<Round> addition) {
     Round round = next == null ? newRound() : next;
     next = round;
     addition.accept(round);
     startNext();
-    return round.result;
+    return round;
   }
 
   private void startNext() {

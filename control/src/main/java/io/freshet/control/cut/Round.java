@@ -46,12 +46,21 @@ final class Round {
   private static final int UNPAID_RESEND_EVERY = 4;
 
   final CompletableFuture<List<Long>> result = new CompletableFuture<>();
+
+  /** The result, or for a read in a hurry what it is about to write back. */
+  final CompletableFuture<List<Long>> found = new CompletableFuture<>();
+
   private final Environment env;
   private final LongConsumer onTime;
   private final BitSet shards = new BitSet();
   private final BitSet asked = new BitSet();
   private final BitSet unanswered = new BitSet();
   private List<Long> raise = List.of();
+
+  /** What was {@link #found} early. The result is never below it. */
+  private List<Long> promised = List.of();
+
+  private long foundInEpoch;
   private Epoch epoch = Epoch.getDefaultInstance();
   private Answers answers = new Answers(epoch);
   private Loop.@Nullable Timer timer;
@@ -91,6 +100,15 @@ final class Round {
 
   boolean onlyReads() {
     return onlyReads;
+  }
+
+  /** Completes once a majority holds what was {@link #found}, in the epoch that it was found in. */
+  CompletableFuture<Void> confirmed() {
+    return result.thenAccept(_ -> {
+      if (foundInEpoch != epoch.getNumber()) {
+        throw new UnavailableException("the cut's keepers changed while it was being read");
+      }
+    });
   }
 
   /** Starts a read by asking one keeper to make it. If that is slow or fails, it asks them all. */
@@ -153,17 +171,32 @@ final class Round {
   private void finish(List<Long> sequences, long millis) {
     onTime.accept(millis);
     requireNonNull(timer).cancel();
+    List<Long> known = known(sequences);
+    find(known);
+    result.complete(known);
+  }
+
+  private void find(List<Long> known) {
+    if (!found.isDone()) {
+      foundInEpoch = epoch.getNumber();
+      found.complete(known);
+    }
+  }
+
+  private List<Long> known(List<Long> sequences) {
     List<Long> known = new ArrayList<>(sequences);
     epoch.getUnknownList().forEach(place -> known.set(place, Cuts.UNKNOWN));
-    result.complete(known);
+    return known;
   }
 
   private void resend() {
     if (++resends > MAX_RESENDS) {
-      result.completeExceptionally(
+      UnavailableException failure =
           new UnavailableException(
               "no majority of the cut's keepers answers: "
-                  + epoch.getKeepersList().stream().map(Keeper::getAddress).toList()));
+                  + epoch.getKeepersList().stream().map(Keeper::getAddress).toList());
+      found.completeExceptionally(failure);
+      result.completeExceptionally(failure);
       return;
     }
     BitSet spared = resends == 1 ? asked : new BitSet();
@@ -217,7 +250,7 @@ final class Round {
     if (!answers.areMajority()) {
       return;
     }
-    List<Long> needed = answers.needed();
+    List<Long> needed = Sequences.max(answers.needed(), promised);
     List<Long> held = answers.held();
     if (Answers.covers(held, needed, shards)) {
       finish(
@@ -234,12 +267,23 @@ final class Round {
     }
   }
 
+  /** The time is never told early, since all of this node's queries go by it. */
+  private void findEarly() {
+    long millis = Sequences.at(answers.held(), KeeperPlanner.TIME_PLACE);
+    if (isHurried && !found.isDone() && millis >= Sequences.at(raise, KeeperPlanner.TIME_PLACE)) {
+      promised = raise;
+      onTime.accept(millis);
+      find(known(promised.subList(0, epoch.getFloorCount())));
+    }
+  }
+
   /** More answers can only lower what is needed, so one write-back is enough. */
   private void writeBack(long epochNumber) {
     if (!result.isDone() && epochNumber == epoch.getNumber()) {
       raise = Sequences.max(raise, answers.needed());
       asked.clear();
       askTheRest();
+      findEarly();
     }
   }
 }

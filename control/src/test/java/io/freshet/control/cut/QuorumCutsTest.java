@@ -3,7 +3,10 @@ package io.freshet.control.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.wire.Epoch;
+import io.freshet.control.FoundCut;
 import io.freshet.model.Cut;
+import io.freshet.runtime.UnavailableException;
+import org.junit.jupiter.api.Test;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
@@ -19,13 +22,7 @@ class QuorumCutsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readThatBeginsUnderAnOldMapDoesNotGoBackInANewShard(boolean atOnce) {
-    Epoch.Builder first = Epoch.newBuilder().setNumber(1).addFloor(5);
-    for (String keeper : List.of("k1", "k2", "k3")) {
-      first
-          .addKeepersBuilder()
-          .setAddress(keeper)
-          .setIncarnation(startKeeper(world.node(keeper).environment()));
-    }
+    Epoch.Builder first = startKeepers();
     Epoch beforeSplit = first.build();
     Epoch afterSplit = first.setNumber(2).addFloor(10).build();
     QuorumCuts informed = new QuorumCuts(world.node("informed").environment());
@@ -45,6 +42,58 @@ class QuorumCutsTest {
     late.follow(List.of(afterSplit));
 
     assertThat(world.await(read).sequence(1)).isEqualTo(20);
+  }
+
+  @Test
+  void cutThatOneKeeperHoldsIsFoundAtOnceAndConfirmedOnlyWhenMostHoldIt() {
+    Epoch epoch = startKeepers().build();
+    FoundCut found = findWhatOnlyOneKeeperHolds(epoch, follower("hub", epoch));
+
+    assertThat(found.cut().sequence(0)).isEqualTo(9);
+    assertThat(found.confirmed()).isNotDone();
+    world.await(found.confirmed());
+    QuorumCuts later = follower("later", epoch);
+    world.network().block(new NodeId("later"), new NodeId("k1"));
+    assertThat(world.await(later.read()).sequence(0)).isEqualTo(9);
+  }
+
+  @Test
+  void foundCutIsNotConfirmedInAnotherEpoch() {
+    Epoch epoch = startKeepers().build();
+    QuorumCuts hub = follower("hub", epoch);
+    FoundCut found = findWhatOnlyOneKeeperHolds(epoch, hub);
+
+    hub.follow(List.of(epoch.toBuilder().setNumber(2).addFloor(10).build()));
+
+    world.runUntil(found.confirmed()::isDone);
+    assertThat(found.confirmed().exceptionNow()).isInstanceOf(UnavailableException.class);
+  }
+
+  private FoundCut findWhatOnlyOneKeeperHolds(Epoch epoch, QuorumCuts hub) {
+    world.network().block(new NodeId("assembler"), new NodeId("k2"));
+    world.network().block(new NodeId("assembler"), new NodeId("k3"));
+    var _ = follower("assembler", epoch).release(0, 9);
+    world.runFor(Duration.ofMillis(10));
+    world.node("assembler").kill();
+    world.network().block(new NodeId("hub"), new NodeId("k3"));
+    return world.await(hub.findAtOnce());
+  }
+
+  private QuorumCuts follower(String name, Epoch epoch) {
+    QuorumCuts cuts = new QuorumCuts(world.node(name).environment());
+    cuts.follow(List.of(epoch));
+    return cuts;
+  }
+
+  private Epoch.Builder startKeepers() {
+    Epoch.Builder epoch = Epoch.newBuilder().setNumber(1).addFloor(5);
+    for (String keeper : List.of("k1", "k2", "k3")) {
+      epoch
+          .addKeepersBuilder()
+          .setAddress(keeper)
+          .setIncarnation(startKeeper(world.node(keeper).environment()));
+    }
+    return epoch;
   }
 
   private static long startKeeper(Environment env) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
+import io.freshet.control.FoundCut;
 import io.freshet.model.Cut;
 import io.freshet.model.Fence;
 import io.freshet.model.InvalidInputException;
@@ -59,7 +60,7 @@ final class OpenQuery<T> {
   private boolean isTurnedDown;
   private long beganNanos;
   private long nanosUntilAttempt;
-  private Supplier<CompletableFuture<Cut>> read;
+  private Supplier<CompletableFuture<FoundCut>> read;
 
   /** What to report if the deadline comes now. */
   private Supplier<UnavailableException> obstacle =
@@ -196,7 +197,7 @@ final class OpenQuery<T> {
     useCut(read.get());
   }
 
-  private void useCut(CompletableFuture<Cut> cut) {
+  private void useCut(CompletableFuture<FoundCut> cut) {
     long configured = configurationVersion();
     // A cut from before a change of configuration may have been answered for under the earlier one.
     cut.thenAccept(
@@ -222,10 +223,11 @@ final class OpenQuery<T> {
     return configuration == null ? 0 : configuration.version();
   }
 
-  private void atCut(Cut cut) {
+  private void atCut(FoundCut found) {
     if (result.isDone()) {
       return;
     }
+    Cut cut = found.cut();
     ClusterMap map = requireNonNull(cluster.map());
     int shards = map.shards().size();
     if (cut.shards() != shards) {
@@ -257,18 +259,23 @@ final class OpenQuery<T> {
     isRanking = true;
     nanosUntilAttempt = loop.nanoTime() - beganNanos;
     work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
-        .whenComplete((answer, failure) -> {
-          if (environment.hasShutOut(map.recovery())) {
-            // Its keepers may have gone on alone, at a cut that the new ones have passed.
-            startOver("the control group has been recovered meanwhile");
-          } else if (failure == null) {
-            result.complete(answer);
-          } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
-            startOver(String.valueOf(unanswered.getMessage()));
-          } else {
-            result.completeExceptionally(cause(failure));
-          }
-        });
+        .whenComplete((answer, failure) ->
+            found
+                .confirmed()
+                .whenComplete((_, unconfirmed) -> {
+                  if (unconfirmed != null) {
+                    startOver("the cut could not be read: " + cause(unconfirmed).getMessage());
+                  } else if (environment.hasShutOut(map.recovery())) {
+                    // Its keepers may have gone on alone, at a cut that the new ones have passed.
+                    startOver("the control group has been recovered meanwhile");
+                  } else if (failure == null) {
+                    result.complete(answer);
+                  } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
+                    startOver(String.valueOf(unanswered.getMessage()));
+                  } else {
+                    result.completeExceptionally(cause(failure));
+                  }
+                }));
   }
 
   private void startOver(String why) {
