@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.Fence;
 import io.freshet.model.ItemRecord;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.rpc.Header;
 import io.freshet.search.query.TestCluster.Node;
 import io.freshet.search.query.route.Scatter;
@@ -109,6 +110,27 @@ class BatchTest {
           }
         });
     assertThat(together(requests)).as("the cut is a part of each reply").isEqualTo(alone);
+  }
+
+  @Test
+  void aBatchIsRankedBeforeItsCutIsConfirmedAndNeverAnsweredAtOneThatIsNot() {
+    List<JsonNode> requests = requests(20);
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    hub.confirmation = confirmation;
+    List<CompletableFuture<SearchResult>> results = requests.stream().map(hub.queries::search).toList();
+    cluster.world.runFor(Duration.ofMillis(500));
+    assertThat(calls).hasSizeGreaterThanOrEqualTo(NODES);
+    assertThat(results).noneMatch(CompletableFuture::isDone);
+
+    Fence later = cluster.commit(List.of());
+    hub.confirmation = CompletableFuture.allOf();
+    hub.process
+        .environment()
+        .loop()
+        .execute(() -> confirmation.completeExceptionally(new UnavailableException("no quorum")));
+
+    assertThat(results.stream().map(cluster.world::await))
+        .allSatisfy(result -> assertThat(result.cut().toFence()).isEqualTo(later));
   }
 
   private List<JsonNode> requests(int count) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.control.ClusterMap;
 import io.freshet.control.ClusterView;
 import io.freshet.control.Cuts;
+import io.freshet.control.FoundCut;
 import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.control.Role;
@@ -119,6 +120,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     int rankingsToFail;
     int rankingsWithoutRoom;
     boolean knowsALaterIndex;
+    CompletableFuture<Void> confirmation = CompletableFuture.allOf();
     boolean cutUnreadable;
     private final ShardIndexes factory;
     private final Map<Integer, ShardIndex> indexes = new TreeMap<>();
@@ -212,6 +214,12 @@ final class TestCluster implements AutoCloseable, ClusterView {
                 }
               });
       return read;
+    }
+
+    @Override
+    public CompletableFuture<FoundCut> findAtOnce() {
+      CompletableFuture<Void> confirmed = confirmation;
+      return read().thenApply(cut -> new FoundCut(cut, confirmed));
     }
 
     @Override
