@@ -86,3 +86,15 @@ found a pre-vote deadlock in the Raft library.
 
 A slip: the registers were on main for a minute before that run (`50dcfdf`), pushed by accident along
 with a fix, and were taken out again until it was done.
+
+## Ranking while the cut is written back
+
+[On 291 real machines](fleet-runs-0.7.0.md#the-way-for-128-shards-on-291-machines) a hub's read took 7 to 10 ms as a rule, and 25 ms when the hosts were busy. A release goes to only three of five keepers, and a range has 1,600 of them a second.
+So the first three answers to a read hardly ever agree, and nearly every read takes two round trips, to keepers that are the fleet's busiest machines.
+
+The second round trip only keeps later reads from returning less. So a batch now begins to rank at what it is about to write back, and its answers wait for the write-back, which has long ended by then.
+If the keepers change meanwhile, the batch starts over, so that the argument is that of one epoch. The cut's time is never told early, since a node's other queries go by it too.
+
+- The simulator's `busy-hosts` shows no gain (cut 3.0 ms against 3.2), since it has next to no writes.
+- Sending each release to all five keepers would not end the disagreement, since about five releases are always on their way.
+- Ranking at each replica's newest view, beside the read, would hide the first round trip too. It was not built: a view that only one replica holds could then enter the cut.

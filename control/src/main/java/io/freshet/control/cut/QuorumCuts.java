@@ -62,11 +62,12 @@ public final class QuorumCuts implements Cuts {
   @Override
   public CompletableFuture<FoundCut> findAtOnce() {
     List<CompletableFuture<Void>> confirmations = new ArrayList<>();
-    return readEach(range -> {
-          Round round = range.readAtOnce();
-          confirmations.add(round.confirmed());
-          return round.found;
-        })
+    return readEach(
+            range -> {
+              Round round = range.readAtOnce();
+              confirmations.add(round.confirmed());
+              return round.found;
+            })
         .thenApply(cut ->
             new FoundCut(
                 cut, CompletableFuture.allOf(confirmations.toArray(CompletableFuture[]::new))));

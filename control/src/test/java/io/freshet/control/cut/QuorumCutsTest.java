@@ -2,17 +2,17 @@ package io.freshet.control.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.control.wire.Epoch;
 import io.freshet.control.FoundCut;
+import io.freshet.control.wire.Epoch;
 import io.freshet.model.Cut;
-import io.freshet.runtime.UnavailableException;
-import org.junit.jupiter.api.Test;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.NodeId;
+import io.freshet.runtime.UnavailableException;
 import io.freshet.simulation.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

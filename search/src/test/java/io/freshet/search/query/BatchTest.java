@@ -117,7 +117,8 @@ class BatchTest {
     List<JsonNode> requests = requests(20);
     CompletableFuture<Void> confirmation = new CompletableFuture<>();
     hub.confirmation = confirmation;
-    List<CompletableFuture<SearchResult>> results = requests.stream().map(hub.queries::search).toList();
+    List<CompletableFuture<SearchResult>> results =
+        requests.stream().map(hub.queries::search).toList();
     cluster.world.runFor(Duration.ofMillis(500));
     assertThat(calls).hasSizeGreaterThanOrEqualTo(NODES);
     assertThat(results).noneMatch(CompletableFuture::isDone);

@@ -343,7 +343,7 @@ public final class BenchCommand implements Subcommand {
     if (scenario != null) {
       scenario.run(driver, window);
     } else if (load.hasBulk()) {
-      driver.bulkLoad(window, load.bulkRows, LoadOptions.BULK_CONNECTIONS, load.bulkRate);
+      driver.bulkLoad(window, load.bulkRows, load.bulkConnections(), load.bulkRate);
     }
   }
 

@@ -145,6 +145,13 @@ final class LoadOptions {
     return bulk || bulkRate != Phase.FLAT_OUT || bulkRows != Driver.UNTIL_TIME_IS_UP;
   }
 
+  /** At a set rate, enough for a second's rows, so that only the cluster can fall short of it. */
+  int bulkConnections() {
+    return bulkRate == Phase.FLAT_OUT
+        ? BULK_CONNECTIONS
+        : Math.max(BULK_CONNECTIONS, (int) (bulkRate / parts / Plan.BATCH));
+  }
+
   /** One for each place in the longest list. A shorter list repeats its last value. */
   List<Phase> phases() {
     int count = Stream.of(rates, queries, pages, seconds).mapToInt(List::size).max().orElseThrow();
