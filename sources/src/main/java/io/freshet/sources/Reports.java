@@ -82,7 +82,7 @@ final class Reports {
     for (String name : deployment.blocks.sources.keySet()) {
       letters.put(name, DeadLetters.count(deployment.context, name));
     }
-    CompletableFuture<List<SourceStatus>> leftSlots = LeftSlots.status(deployment.context);
+    CompletableFuture<List<LeftSlots.Left>> leftSlots = LeftSlots.status(deployment.context);
     List<Activity> resolving = deployment.resolving();
     List<Line> lines = letters.isEmpty() && resolving.isEmpty() ? List.of() : ask(map);
     List<SourceStatus> statuses = new ArrayList<>();
@@ -101,7 +101,11 @@ final class Reports {
       statuses.add(status.withRemarks(status.problems(), notes));
     }
     resolving.forEach(activity -> statuses.add(merge(activity.name(), activity.kind(), lines, 0L)));
-    statuses.addAll(Task.await(leftSlots));
+    for (LeftSlots.Left left : Task.await(leftSlots)) {
+      statuses.add(
+          new SourceStatus(
+              left.source() + " (former)", "postgres", "", "retrying", left.detail(), 0, 0L));
+    }
     return statuses;
   }
 

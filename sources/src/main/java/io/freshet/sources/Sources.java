@@ -520,7 +520,9 @@ public final class Sources implements AutoCloseable {
             reader,
             asNew,
             letters -> Doubts.approvedAmong(context, source, letters));
-    return which.position() != null ? pass.one(which.position()) : pass.after(which);
+    return which.position() != null
+        ? pass.one(which.position())
+        : pass.after(new LetterPass.Range(which.after(), which.limit(), which::cameBefore));
   }
 
   public SourceBackups backups() {

@@ -1,6 +1,8 @@
 package io.freshet.sources.capture;
 
 import io.freshet.sources.stream.Source.Problem;
+import java.util.List;
+import java.util.Optional;
 
 /** Something that touches a source's tables and is not known to give right answers. */
 public record Objection(Kind kind, String what, String fix) {
@@ -42,5 +44,13 @@ public record Objection(Kind kind, String what, String fix) {
 
   public Problem asProblem() {
     return new Problem(what, fix);
+  }
+
+  /** The losses among these objections as one problem, if there are any. */
+  public static Optional<Problem> lossAmong(List<Objection> objections) {
+    return objections.stream()
+        .filter(Objection::isLoss)
+        .map(Objection::asProblem)
+        .reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
   }
 }

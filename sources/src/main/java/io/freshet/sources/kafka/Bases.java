@@ -38,11 +38,11 @@ final class Bases implements AutoCloseable {
           "isolation.level",
           "read_uncommitted");
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Secrets secrets;
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
-  Bases(KafkaSource source, Secrets secrets) {
+  Bases(KafkaSettings source, Secrets secrets) {
     this.source = source;
     this.secrets = secrets;
   }

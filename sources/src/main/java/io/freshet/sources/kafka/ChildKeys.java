@@ -44,7 +44,7 @@ final class ChildKeys {
    */
   private record Claim(ReadEvent event, int index, ItemId key, Map<Integer, ItemId> others) {}
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Secrets secrets;
 
@@ -56,18 +56,17 @@ final class ChildKeys {
 
   private ChildTables known = ChildTables.NONE;
 
-  private ChildKeys(KafkaSource source, Context context, Secrets secrets) {
+  private ChildKeys(KafkaSettings source, Context context, Secrets secrets) {
     this.source = source;
     this.context = context;
     this.secrets = secrets;
     for (String name : context.configuration().sourcesOf(source.group)) {
-      topics.addAll(
-          KafkaSource.topicsIn(requireNonNull(context.configuration().sources().get(name))));
+      topics.addAll(Topics.namedIn(requireNonNull(context.configuration().sources().get(name))));
     }
   }
 
   /** Null unless the source reads a child table. */
-  static @Nullable ChildKeys of(KafkaSource source, Context context, Secrets secrets) {
+  static @Nullable ChildKeys of(KafkaSettings source, Context context, Secrets secrets) {
     return source.reader.children == null ? null : new ChildKeys(source, context, secrets);
   }
 

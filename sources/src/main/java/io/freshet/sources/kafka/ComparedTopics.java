@@ -46,7 +46,7 @@ final class ComparedTopics implements Feed {
 
   private static final String ROW = "after";
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final Sweeper sweeper;
@@ -56,7 +56,7 @@ final class ComparedTopics implements Feed {
   private final Map<TopicPartition, KafkaEvent> newest = new HashMap<>();
   private Map<TopicPartition, Long> ends = Map.of();
 
-  ComparedTopics(KafkaSource source, Context context, Activity activity, Sweeper sweeper) {
+  ComparedTopics(KafkaSettings source, Context context, Activity activity, Sweeper sweeper) {
     this.source = source;
     this.context = context;
     this.activity = activity;

@@ -74,9 +74,8 @@ final class ConnectCheck {
         .toList();
   }
 
-  boolean hasCommitted(Secrets secrets, Snapshot snapshot) throws IOException {
-    Snapshot.Taken taken = snapshot.taken();
-    return hasOffsets(secrets, snapshot.topic(), (_, _, offset) -> isPast(offset, taken))
+  boolean hasCommitted(Secrets secrets, String topic, SnapshotTime taken) throws IOException {
+    return hasOffsets(secrets, topic, (_, _, offset) -> isPast(offset, taken))
         && taken.millis() != 0;
   }
 
@@ -87,12 +86,12 @@ final class ConnectCheck {
    * @param taken the database's time of the snapshot, by the name that its events give their
    *     connector
    */
-  boolean hasCommitted(Secrets secrets, String topic, Map<String, Snapshot.Taken> taken)
+  boolean hasCommitted(Secrets secrets, String topic, Map<String, SnapshotTime> taken)
       throws IOException {
     return hasOffsets(
         secrets,
         topic,
-        (_, server, offset) -> isPast(offset, taken.getOrDefault(server, Snapshot.Taken.UNKNOWN)));
+        (_, server, offset) -> isPast(offset, taken.getOrDefault(server, SnapshotTime.UNKNOWN)));
   }
 
   /**
@@ -103,14 +102,14 @@ final class ConnectCheck {
    *     from before a snapshot that is still to come
    */
   boolean isOnlyStreamingSince(
-      Secrets secrets, String topic, Map<String, Snapshot.Taken> events, long sinceMillis)
+      Secrets secrets, String topic, Map<String, SnapshotTime> events, long sinceMillis)
       throws IOException {
     return hasOffsets(
         secrets,
         topic,
         (writer, server, offset) -> {
-          Snapshot.Taken otherwise =
-              new Snapshot.Taken(writer.tables().startsOverAtEachStart() ? sinceMillis : 0, 0);
+          SnapshotTime otherwise =
+              new SnapshotTime(writer.tables().startsOverAtEachStart() ? sinceMillis : 0, 0);
           return !offset.hasNonNull("incremental_snapshot_collections")
               && isPast(offset, events.getOrDefault(server, otherwise));
         });
@@ -130,7 +129,7 @@ final class ConnectCheck {
     for (Connector writer : requireWriters(connect, topic)) {
       Stage stage = Stage.COPYING;
       if (hasOffset(
-          connect, writer, topic, (_, _, offset) -> isPast(offset, Snapshot.Taken.UNKNOWN))) {
+          connect, writer, topic, (_, _, offset) -> isPast(offset, SnapshotTime.UNKNOWN))) {
         stage =
             hasOffset(connect, writer, topic, (_, _, offset) -> isOfAChange(offset))
                 ? Stage.STREAMING
@@ -259,7 +258,7 @@ final class ConnectCheck {
    * PostgreSQL's connector dates an offset in microseconds, and MySQL's in seconds. Only the log's
    * events have a server's id, and one of the snapshot's own second may be from before it.
    */
-  private static boolean isPast(JsonNode offset, Snapshot.Taken taken) {
+  private static boolean isPast(JsonNode offset, SnapshotTime taken) {
     boolean endsASnapshot =
         offset.path("snapshot_completed").asBoolean(false)
             || offset.path("last_snapshot_record").asBoolean(false);

@@ -18,14 +18,14 @@ final class ConnectOutages {
   /** A connector may be gone for good, and a delete must drop its item's values all the same. */
   private static final long LONGEST_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Secrets secrets;
   private Future<Boolean> runs = CompletableFuture.completedFuture(true);
   private long askedAt = System.nanoTime();
   private long failedAt = askedAt - RESENDING_NANOS;
   private long steadyAt = askedAt;
 
-  ConnectOutages(KafkaSource source, Secrets secrets) {
+  ConnectOutages(KafkaSettings source, Secrets secrets) {
     this.source = source;
     this.secrets = secrets;
   }

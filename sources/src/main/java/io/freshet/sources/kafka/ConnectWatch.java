@@ -18,7 +18,7 @@ import java.util.Set;
  * Keeps asking Kafka Connect what no event shows: whether a connector's settings lose changes, and
  * whether a {@linkplain Failovers failover} did. A Connect that is away is no finding.
  */
-record ConnectWatch(KafkaSource source, Context context) {
+record ConnectWatch(KafkaSettings source, Context context) {
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   /** The settings are read in one of so many periods. */

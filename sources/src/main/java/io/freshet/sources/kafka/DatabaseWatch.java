@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Holds a running source's server and tables against the list, about once a minute. */
-record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
+record DatabaseWatch(KafkaSettings source, Context context, Activity activity) {
   private static final Duration PERIOD = Duration.ofSeconds(50);
   private static final Duration IN_TROUBLE = Duration.ofSeconds(15);
   private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
@@ -32,7 +32,7 @@ record DatabaseWatch(KafkaSource source, Context context, Activity activity) {
       Duration pause = IN_TROUBLE;
       try {
         List<Objection> found = source.upstream.ofDatabase(activity.secrets());
-        Optional<Problem> loss = Findings.lossAmong(found);
+        Optional<Problem> loss = Objection.lossAmong(found);
         // What cannot be seen may still lose changes, so it ends no gap.
         boolean isWhole = found.stream().noneMatch(it -> it.kind() == Objection.Kind.UNSEEN);
         // A connector alters its publication just after its start, so a loss must be seen twice.

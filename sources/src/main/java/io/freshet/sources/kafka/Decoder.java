@@ -23,7 +23,7 @@ final class Decoder {
 
   record Decoded(KafkaEvent event, Reading reading) {}
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Secrets secrets;
   private final List<ConsumerRecord<byte[], byte[]>> records;
   private final Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events;
@@ -33,7 +33,7 @@ final class Decoder {
    * @param events gives a record the past that its partition has by now
    */
   Decoder(
-      KafkaSource source,
+      KafkaSettings source,
       Secrets secrets,
       List<ConsumerRecord<byte[], byte[]>> records,
       Function<ConsumerRecord<byte[], byte[]>, KafkaEvent> events)

@@ -41,7 +41,7 @@ public final class Epochs implements WriteStep {
   private final Map<String, Integer> ofItsDatabase;
   private volatile long beganAt = NOT_LOADED;
 
-  private Epochs(Context context, KafkaSource source, boolean mayBegin) {
+  private Epochs(Context context, KafkaSettings source, boolean mayBegin) {
     this.mayBegin = mayBegin;
     ofItsDatabase = source.ofItsDatabase;
     this.context = context;
@@ -50,12 +50,12 @@ public final class Epochs implements WriteStep {
   }
 
   /** The connector's own. */
-  static Epochs watch(Context context, KafkaSource source) {
+  static Epochs watch(Context context, KafkaSettings source) {
     return new Epochs(context, source, true);
   }
 
   /** The context of another reader than the connector. A write that needs a new epoch fails. */
-  static Context follow(Context context, KafkaSource source) {
+  static Context follow(Context context, KafkaSettings source) {
     return new Epochs(context, source, false).before(context);
   }
 
@@ -85,7 +85,7 @@ public final class Epochs implements WriteStep {
             .toList();
     if (!moved.isEmpty()) {
       List<? extends Change> again = moved.stream().map(changes::get).toList();
-      Optional<Snapshot.Taken> copy = copyAfterMove(again.getFirst(), epoch);
+      Optional<SnapshotTime> copy = copyAfterMove(again.getFirst(), epoch);
       if (copy.isPresent()) {
         beginAt(copy.get().millis());
       } else {
@@ -157,8 +157,8 @@ public final class Epochs implements WriteStep {
   }
 
   /** The last whole snapshot that was swept: the source's own, or else one of its database. */
-  Optional<Snapshot.Taken> lastCopy() throws InterruptedException {
-    Snapshot.Taken last = Snapshot.Taken.UNKNOWN;
+  Optional<SnapshotTime> lastCopy() throws InterruptedException {
+    SnapshotTime last = SnapshotTime.UNKNOWN;
     for (Map.Entry<String, Integer> each : ofItsDatabase.entrySet()) {
       for (SnapshotLog.Table table :
           SnapshotLog.tablesUnder(
@@ -175,8 +175,8 @@ public final class Epochs implements WriteStep {
         last =
             swept == null
                 ? last
-                : Snapshot.Taken.later(
-                    last, new Snapshot.Taken(swept.taken().millis(), swept.last().position()));
+                : SnapshotTime.later(
+                    last, new SnapshotTime(swept.taken().millis(), swept.last().position()));
       }
     }
     return Optional.of(last).filter(taken -> taken.position() != 0);
@@ -185,7 +185,7 @@ public final class Epochs implements WriteStep {
   /**
    * The snapshot that has made up for the move already, if only this row has yet to hear of that.
    */
-  private Optional<Snapshot.Taken> copyAfterMove(Change change, long epoch)
+  private Optional<SnapshotTime> copyAfterMove(Change change, long epoch)
       throws InterruptedException {
     Cell cell = Task.await(context.read(change.id(), change.group())).cell(change.group());
     Lineage.Logged last = cell.marks().lineage().logged();

@@ -364,7 +364,7 @@ final class EventReader {
 
       noteIf(Trait.OF_MARIADB, envelope.isOfMariaDb());
       noteIf(Trait.TRUNCATION, envelope.is("t"));
-      traits.addAll(SnapshotLog.traitsOf(envelope));
+      traits.addAll(snapshotTraitsOf(envelope));
       noteIf(Trait.PRECEDES_TOMBSTONE, envelope.is("d"));
       noteIf(Trait.KEEPS_ITS_ID, keepsItsId(event));
       noteIf(
@@ -493,5 +493,22 @@ final class EventReader {
       }
       return version;
     }
+  }
+
+  /** An incremental snapshot has no first row and no last, so it is never known to be whole. */
+  private static Set<Trait> snapshotTraitsOf(Envelope envelope) {
+    if (!envelope.is("r") || envelope.isOfIncrementalSnapshot()) {
+      return Set.of();
+    }
+    Set<Trait> traits = EnumSet.of(Trait.OF_SNAPSHOT);
+    switch (envelope.payload.path("source").path("snapshot").asString("")) {
+      case "first", "first_in_data_collection" -> traits.add(Trait.FIRST_OF_SNAPSHOT);
+      case "last", "last_in_data_collection" -> traits.add(Trait.LAST_OF_SNAPSHOT);
+      default -> {}
+    }
+    if (envelope.isOfBlockingSnapshot()) {
+      traits.add(Trait.ON_DEMAND);
+    }
+    return traits;
   }
 }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * reset. So replies name the source until Kafka Connect has committed a set of GTIDs on the new
  * server, and there is a gap if that lacks a transaction which was staged.
  */
-record Failovers(KafkaSource source, Context context, Epochs epochs) {
+record Failovers(KafkaSettings source, Context context, Epochs epochs) {
   /**
    * Call it before a change is staged. It returns once what the change shows is durable.
    *
@@ -57,7 +57,7 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
         all.stream()
             .filter(each -> each.newest().isEmpty())
             .mapToLong(Gtids::millis)
-            .reduce(epochs.lastCopy().map(Snapshot.Taken::millis).orElse(0L), Math::max);
+            .reduce(epochs.lastCopy().map(SnapshotTime::millis).orElse(0L), Math::max);
     Map<String, Gtid> staged = new TreeMap<>();
     all.stream()
         .filter(each -> each.millis() >= copiedAt)
@@ -98,7 +98,7 @@ record Failovers(KafkaSource source, Context context, Epochs epochs) {
   }
 
   /** After a failover Debezium reads its last signals again, which is no call for a reload. */
-  static boolean callsFor(Snapshot snapshot, Gap doubt, KafkaSource source) {
+  static boolean callsFor(Snapshot snapshot, Gap doubt, KafkaSettings source) {
     return (source.connectCheck == null || isBeyondProof(neededBy(doubt)))
         && doubt.openedAtMillis() < snapshot.first().sentAt();
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Acts on what a look at a running source's connectors, or at its database, has found. What loses
  * changes is a gap. Anything else is a problem in status, and is left to the comparison.
  */
-record Findings(KafkaSource source, Context context, Origin origin) {
+record Findings(KafkaSettings source, Context context, Origin origin) {
   /** Either may be away while the other answers, so each has its own gap. */
   enum Origin {
     CONNECTORS(""),
@@ -40,14 +40,6 @@ record Findings(KafkaSource source, Context context, Origin origin) {
     static Origin of(String cause) {
       return cause.endsWith(DATABASE.suffix) ? DATABASE : CONNECTORS;
     }
-  }
-
-  /** The losses among these objections as one problem, if there are any. */
-  static Optional<Problem> lossAmong(List<Objection> objections) {
-    return objections.stream()
-        .filter(Objection::isLoss)
-        .map(Objection::asProblem)
-        .reduce((one, other) -> new Problem(one.what(), one.fix() + ", " + other.fix()));
   }
 
   /**
@@ -127,7 +119,7 @@ record Findings(KafkaSource source, Context context, Origin origin) {
 
   /** The losses as one, unless there are none or an operator has vouched for just these. */
   Optional<Problem> unvouched(List<Objection> objections) throws InterruptedException {
-    Optional<Problem> loss = lossAmong(objections);
+    Optional<Problem> loss = Objection.lossAmong(objections);
     String vouched = loss.isEmpty() ? null : vouched(context, source.name).get();
     return loss.filter(problem -> causesIn(vouched).noneMatch(gapOf(problem).cause()::equals));
   }

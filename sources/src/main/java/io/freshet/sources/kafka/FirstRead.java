@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparer null unless the source has a database, whose table is then the only proof
  */
 record FirstRead(
-    KafkaSource source,
+    KafkaSettings source,
     GroupSpec group,
     Context context,
     Activity activity,
@@ -44,7 +44,7 @@ record FirstRead(
    * @param ofEvents the context in which the source writes
    */
   static FirstRead start(
-      KafkaSource source,
+      KafkaSettings source,
       GroupSpec group,
       Context cluster,
       Context ofEvents,

@@ -19,7 +19,7 @@ import java.util.Map;
  * Finds out about Debezium's events, when a replay is the first to have their schemas, what the
  * stream would have: whether a row is only MariaDB's history, and which id an update has replaced.
  */
-record FirstReadings(KafkaSource source, Context context, Activity activity) {
+record FirstReadings(KafkaSettings source, Context context, Activity activity) {
   /**
    * @param readings one for each letter
    */

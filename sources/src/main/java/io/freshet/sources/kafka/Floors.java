@@ -26,7 +26,7 @@ public record Floors(List<Floor> tables) {
       return Truncation.endOf(place, Objects.requireNonNullElse(sentAt, 0L), epoch);
     }
 
-    private boolean isOfTable(KafkaSource reader, ReadEvent event) {
+    private boolean isOfTable(KafkaSettings reader, ReadEvent event) {
       return source.equals(reader.name)
           && topic.equals(event.event().topic())
           && place.table() == event.inStream().table();
@@ -37,18 +37,18 @@ public record Floors(List<Floor> tables) {
     return new Stored<>(context.metadata(), "sources/floors/" + group, Floors.class);
   }
 
-  static Floors load(Context context, KafkaSource source) throws InterruptedException {
+  static Floors load(Context context, KafkaSettings source) throws InterruptedException {
     return Objects.requireNonNullElse(stored(context, source.group.id()).get(), NONE);
   }
 
   /** Returns once the floor is durable. A copy of an earlier truncation lowers none. */
-  static Floors raise(Context context, KafkaSource source, ReadEvent truncation)
+  static Floors raise(Context context, KafkaSettings source, ReadEvent truncation)
       throws InterruptedException {
     return stored(context, source.group.id())
         .update(now -> Objects.requireNonNullElse(now, NONE).with(source, truncation));
   }
 
-  private Floors with(KafkaSource source, ReadEvent truncation) {
+  private Floors with(KafkaSettings source, ReadEvent truncation) {
     Floor raised =
         new Floor(
             source.name, truncation.event().topic(), truncation.inStream(), truncation.sentAt());
@@ -61,7 +61,7 @@ public record Floors(List<Floor> tables) {
   }
 
   /** The floor that the event lies under; null if its row may still be there. */
-  @Nullable Floor above(KafkaSource source, ReadEvent event, long epoch) {
+  @Nullable Floor above(KafkaSettings source, ReadEvent event, long epoch) {
     LogEvent log = event.log();
     // Positions start again in a new database, and only a time tells its events from late ones.
     if (log == null || event.inStream().sourceMillis() == 0) {

@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * is read again. For an update that is needed only if staging shows that the id was not its row's
  * already. One thread at a time uses it.
  */
-record FormerIds(KafkaSource source, Context context, Activity activity) {
+record FormerIds(KafkaSettings source, Context context, Activity activity) {
   static final String REMEDY = "give the table REPLICA IDENTITY FULL";
 
   static boolean concerns(Reading reading) {
@@ -50,7 +50,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
    * The readings, with each update of an id as a delete and a creation. Staging must have every
    * earlier event by now. Most deletes are left to {@link NamelessDeletes}, beside the stream.
    */
-  List<Reading> passed(List<Reading> readings, Topics topics, Sweeper sweeper)
+  List<Reading> passed(List<Reading> readings, Topics topics, Finder finder)
       throws InterruptedException {
     List<Reading> open = readings.stream().filter(FormerIds::concerns).toList();
     List<Target> updated = open.stream().flatMap(each -> Stream.ofNullable(each.target())).toList();
@@ -58,7 +58,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     List<Reading> strangers = strangersAmong(readings, rows);
     // An id that such a delete has freed still looks like its old row's.
     boolean mayTakeAFreedId =
-        !updated.isEmpty() && (updated.size() < open.size() || sweeper.mayHaveNamelessDeletes());
+        !updated.isEmpty() && (updated.size() < open.size() || finder.mayHaveNamelessDeletes());
     if (strangers.isEmpty() && !mayTakeAFreedId && !mayHaveHalfOfAnUpdate(readings)) {
       return readings;
     }
@@ -66,8 +66,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
     Map<String, ItemId> ids = find(open, new HashSet<>(), rekeyed);
     for (Reading stranger : strangers) {
       if (!ids.containsKey(stranger.event().position())) {
-        noteUnknown(
-            stranger, requireNonNull(rows.get(stranger.target())), rekeyed, topics, sweeper);
+        noteUnknown(stranger, requireNonNull(rows.get(stranger.target())), rekeyed, topics, finder);
       }
     }
     List<Reading> passed = new ArrayList<>(readings.size());
@@ -145,7 +144,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
   }
 
   private void noteUnknown(
-      Reading update, Row row, Set<String> rekeyed, Topics topics, Sweeper sweeper)
+      Reading update, Row row, Set<String> rekeyed, Topics topics, Finder finder)
       throws InterruptedException {
     KafkaEvent event = ((ReadEvent) update.event()).event();
     boolean wasRefused = row.isDeleted() && source.group.id() != context.configuration().owner();
@@ -156,7 +155,7 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
         || topics.hasDropped(new TopicPartition(event.topic(), event.partition()))) {
       reportLoss(event);
     } else if (topics.isCompacted(event.topic()) && !event.followsAHole()) {
-      sweeper.callFor();
+      finder.callFor();
     }
   }
 
@@ -276,5 +275,12 @@ record FormerIds(KafkaSource source, Context context, Activity activity) {
 
   private static ByteBuffer keyOf(KafkaEvent event) {
     return ByteBuffer.wrap(event.key() == null ? new byte[0] : event.key());
+  }
+
+  /** Looks for the items of the deletes that name none, beside the stream. */
+  interface Finder {
+    boolean mayHaveNamelessDeletes();
+
+    void callFor();
   }
 }

@@ -45,14 +45,14 @@ final class HistoryRows {
     }
   }
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Bases bases;
   private final Stored<Ends> stored;
   private final Map<Long, ReadEvent> lastInStream = new HashMap<>();
   private @Nullable Ends ends;
   private boolean mayHaveMetAny;
 
-  HistoryRows(KafkaSource source, Context context, Bases bases) {
+  HistoryRows(KafkaSettings source, Context context, Bases bases) {
     this.source = source;
     this.bases = bases;
     stored = Ends.stored(context, source.group.id());

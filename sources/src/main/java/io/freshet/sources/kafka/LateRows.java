@@ -23,14 +23,14 @@ import java.util.Set;
  * uses it.
  */
 final class LateRows implements AutoCloseable {
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Sweeper sweeper;
   private final Sink sink;
   private final Sink atomic;
   private final Map<Floors.Floor, Set<ItemId>> unswept = new HashMap<>();
 
-  LateRows(KafkaSource source, Context context, Activity activity, Sweeper sweeper, Sink sink) {
+  LateRows(KafkaSettings source, Context context, Activity activity, Sweeper sweeper, Sink sink) {
     this.source = source;
     this.context = context;
     this.sweeper = sweeper;

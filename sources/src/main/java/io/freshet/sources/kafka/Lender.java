@@ -65,7 +65,7 @@ final class Lender implements AutoCloseable {
 
   private record Loan(List<Spot> spots, Future<Receipt> receipt) {}
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final Errands errands;
@@ -78,7 +78,7 @@ final class Lender implements AutoCloseable {
   private long lookedAt = System.nanoTime();
 
   Lender(
-      KafkaSource source,
+      KafkaSettings source,
       Context context,
       Activity activity,
       Errands errands,

@@ -46,9 +46,6 @@ final class MovedRows {
   /** How much longer it has, if nothing shows that Debezium has come past the transaction. */
   static final Duration LONGEST_STALL = Duration.ofMinutes(5);
 
-  /** So many transactions may have deletes that wait in the topic. */
-  static final int MOST_OVERFLOWN = 100;
-
   private static final long PASSED_MILLIS = 60_000;
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
@@ -98,7 +95,7 @@ final class MovedRows {
   private long newestMillis;
   private long bytes;
 
-  MovedRows(KafkaSource source, long maxBytes) {
+  MovedRows(KafkaSettings source, long maxBytes) {
     namesLives = source.namesLives;
     neverReusesIds = source.neverReusesIds;
     this.maxBytes = maxBytes;
@@ -194,7 +191,7 @@ final class MovedRows {
       if (mayBeStaged
           && (ended.contains(commitOf(event))
               || (bytes > maxBytes
-                  && overflown.size() >= MOST_OVERFLOWN
+                  && overflown.size() >= KafkaSettings.MOST_OVERFLOWN
                   && !overflown.contains(commitOf(event)))
               || revealsNothing(reading, hid != null ? hid : mayLeaveHidden(cell)))) {
         passed.add(reading);

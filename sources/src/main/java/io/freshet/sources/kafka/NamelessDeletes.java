@@ -18,7 +18,7 @@ import java.util.Set;
  * such a delete with the same key has the true one. The delete waits as a dead letter meanwhile.
  * One thread at a time uses it.
  */
-record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
+record NamelessDeletes(KafkaSettings source, Context context, Activity activity) {
   /** Each page costs one reading of its partitions. */
   private static final int PAGE = 5000;
 
@@ -27,7 +27,7 @@ record NamelessDeletes(KafkaSource source, Context context, Activity activity) {
     for (List<Letter> page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE);
         !page.isEmpty();
         page = letters.startingWith(Letter.NAMELESS_DELETE, PAGE)) {
-      List<Reading> deletes = source.reread(context, page);
+      List<Reading> deletes = new LetterReader(source).reread(context, page);
       FormerIds formerIds = new FormerIds(source, context, activity);
       Set<String> whole = new HashSet<>();
       Map<String, ItemId> ids = formerIds.find(deletes, whole, new HashSet<>());

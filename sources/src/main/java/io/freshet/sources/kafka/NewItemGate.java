@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class NewItemGate implements AutoCloseable {
   static final Duration PAUSE = Duration.ofMillis(20);
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final long maxBytes;
@@ -45,7 +45,7 @@ final class NewItemGate implements AutoCloseable {
   /** Null until an event has waited. */
   private @Nullable TailWatch watch;
 
-  NewItemGate(KafkaSource source, Context context, Activity activity, long maxBytes) {
+  NewItemGate(KafkaSettings source, Context context, Activity activity, long maxBytes) {
     this.source = source;
     this.context = context;
     this.activity = activity;
@@ -54,7 +54,8 @@ final class NewItemGate implements AutoCloseable {
   }
 
   /** The sources whose tables can hide its items, and may share a transaction with its own. */
-  private static List<String> hidingSourcesBeside(KafkaSource source, Configuration configuration) {
+  private static List<String> hidingSourcesBeside(
+      KafkaSettings source, Configuration configuration) {
     if (!source.isDebezium || source.group.id() != configuration.owner()) {
       return List.of();
     }
@@ -138,8 +139,8 @@ final class NewItemGate implements AutoCloseable {
     List<TailProbe> probes = new ArrayList<>();
     Set<String> ofOthers = new HashSet<>();
     for (String name : hiding) {
-      KafkaSource other =
-          new KafkaSource(name, blocks.get(name), context.configuration(), context::isSince06);
+      KafkaSettings other =
+          new KafkaSettings(name, blocks.get(name), context.configuration(), context::isSince06);
       Map<String, String> settings = new HashMap<>(TailProbe.SETTINGS);
       settings.put("group.id", other.groupId(context));
       long reader = Bookmark.readerOf(context.clusterId(), name);
@@ -163,7 +164,7 @@ final class NewItemGate implements AutoCloseable {
     return probes;
   }
 
-  private @Nullable Commit commitOf(ConsumerRecord<byte[], byte[]> record, KafkaSource reader) {
+  private @Nullable Commit commitOf(ConsumerRecord<byte[], byte[]> record, KafkaSettings reader) {
     try {
       KafkaEvent event = reader.eventOf(record, activity.secrets());
       return event.isTombstone() || event.flaw() != null ? null : Envelope.commitOf(event.parse());

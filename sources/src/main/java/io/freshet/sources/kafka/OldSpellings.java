@@ -21,7 +21,7 @@ import java.util.List;
  * of a {@code SET} or of JSON. Such a takedown matches no {@code hide_when}. So this looks for them
  * once, and withholds each, with its item, until an event brings its row again.
  */
-record OldSpellings(KafkaSource source, Context context, Activity activity) {
+record OldSpellings(KafkaSettings source, Context context, Activity activity) {
   private static final Duration LOOK_GAP = Duration.ofSeconds(1);
 
   void withhold() throws InterruptedException {

@@ -36,14 +36,14 @@ final class OtherWritersValues implements WriteStep {
   }
 
   /** The context whose writes take the step, if the source needs it. */
-  static Context watch(Context context, KafkaSource source) {
+  static Context watch(Context context, KafkaSettings source) {
     List<Integer> exposed = groupsExposedBy(source, context.configuration());
     OldItemsRows.Tables groups = new OldItemsRows.Tables(source.name, source.group.id(), exposed);
     return exposed.isEmpty() ? context : new OtherWritersValues(context, groups).before(context);
   }
 
   /** Those whose values a delete that this source has lost would leave to the id's next item. */
-  static List<Integer> groupsExposedBy(KafkaSource source, Configuration configuration) {
+  static List<Integer> groupsExposedBy(KafkaSettings source, Configuration configuration) {
     return GroupWriters.exposedBy(configuration, source.name).stream().map(GroupSpec::id).toList();
   }
 

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
  * The letters whose rows have ended without an event for their items: in a truncation, or by a
  * delete that compaction took. Each is marked, and its replay then withdraws the row.
  */
-record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters) {
+record OutdatedLetters(KafkaSettings source, Context context, DeadLetters letters) {
   private static final String MARK = "row_is_gone";
   private static final int PAGE = 100;
 
@@ -103,7 +103,7 @@ record OutdatedLetters(KafkaSource source, Context context, DeadLetters letters)
         !page.isEmpty();
         page = letters.list(page.getLast().position(), PAGE)) {
       List<Letter> open = page.stream().filter(OutdatedLetters::isOpen).toList();
-      Iterator<Reading> readings = source.reread(context, open).iterator();
+      Iterator<Reading> readings = new LetterReader(source).reread(context, open).iterator();
       Map<Letter, ReadEvent> chosen = new LinkedHashMap<>();
       for (Letter letter : open) {
         if (readings.next().event() instanceof ReadEvent event && which.test(letter, event)) {

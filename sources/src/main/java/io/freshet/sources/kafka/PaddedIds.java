@@ -1,8 +1,6 @@
 package io.freshet.sources.kafka;
 
 import io.freshet.model.Row;
-import io.freshet.model.config.Configuration;
-import io.freshet.model.config.Setting;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Rejection;
 import io.freshet.sources.stream.Target;
@@ -23,15 +21,8 @@ record PaddedIds(String source, boolean areRefused, boolean hasEnvelopes) {
   private static final String REASON =
       "its id ends in spaces, so a takedown without them would miss it; " + REMEDY;
 
-  static PaddedIds of(
-      String source, Setting setting, Configuration configuration, boolean hasEnvelopes) {
-    boolean hasTakedowns =
-        configuration.groups().stream()
-            .anyMatch(group ->
-                group.id() != configuration.owner()
-                    && group.derive() == null
-                    && configuration.valueCanHide(group));
-    return new PaddedIds(source, !KafkaSource.flag(setting, false) && hasTakedowns, hasEnvelopes);
+  static PaddedIds of(KafkaSettings source) {
+    return new PaddedIds(source.name, source.refusesPaddedIds, source.isDebezium);
   }
 
   List<Reading> passed(Context context, List<Reading> readings) throws InterruptedException {

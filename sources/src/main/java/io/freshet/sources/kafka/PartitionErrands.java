@@ -83,10 +83,10 @@ final class PartitionErrands {
   /** A consumer between two turns, with what it has fetched ahead. */
   private record Resting(KafkaConsumer<byte[], byte[]> consumer, PollLimit limit) {}
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Map<String, Resting> resting = new ConcurrentHashMap<>();
 
-  PartitionErrands(KafkaSource source) {
+  PartitionErrands(KafkaSettings source) {
     this.source = source;
   }
 

@@ -38,13 +38,13 @@ final class ReadProof implements AutoCloseable {
   }
 
   private final FirstRead read;
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Activity activity;
   private final Sweeper sweeper;
   private final TopicTails tails;
   private final Map<Snapshot, SnapshotArrival> arrivals = new HashMap<>();
   private final Map<String, TopicHead> heads = new HashMap<>();
-  private Map<String, Snapshot.Taken> eventsAtFirst = Map.of();
+  private Map<String, SnapshotTime> eventsAtFirst = Map.of();
 
   ReadProof(FirstRead read, Sweeper sweeper) {
     this.read = read;
@@ -217,7 +217,7 @@ final class ReadProof implements AutoCloseable {
     return true;
   }
 
-  private boolean hasCommitted(String topic, Map<String, Snapshot.Taken> taken) throws IOException {
+  private boolean hasCommitted(String topic, Map<String, SnapshotTime> taken) throws IOException {
     return requireNonNull(source.connectCheck).hasCommitted(activity.secrets(), topic, taken);
   }
 

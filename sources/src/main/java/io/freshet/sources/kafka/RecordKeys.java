@@ -76,7 +76,7 @@ record RecordKeys(@Nullable JsonPath idInKey, @Nullable String pattern) {
       return JsonMapping.toId(
           id != null && id.isValueNode() ? id : idInKey.require(payload, "id in the key"));
     }
-    // Taken as they are, such keys would name no real item, and their deletes would be lost.
+    // SnapshotTime as they are, such keys would name no real item, and their deletes would be lost.
     String text = new String(key, UTF_8);
     if (text.chars().anyMatch(Character::isISOControl)) {
       throw new InvalidInputException("its key is binary, so it names no item");

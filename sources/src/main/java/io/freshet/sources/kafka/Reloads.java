@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * ends the gaps that it has made up for. The {@link Sweeper}'s thread uses it.
  */
 record Reloads(
-    KafkaSource source,
+    KafkaSettings source,
     Context context,
     Activity activity,
     Questions questions,
@@ -241,7 +241,7 @@ record Reloads(
   }
 
   /** Sweeps the rows of a table that was empty when its connector took a snapshot. */
-  void fromEmptyTable(String topic, Snapshot.Taken taken, String question, boolean approved)
+  void fromEmptyTable(String topic, SnapshotTime taken, String question, boolean approved)
       throws InterruptedException {
     Set<Long> streams;
     try (Topics topics = source.topics(activity)) {

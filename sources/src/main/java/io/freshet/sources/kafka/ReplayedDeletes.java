@@ -19,7 +19,7 @@ import java.util.Map;
  * its row's other letters, and so judges it as the stream does a delete that its insert has
  * overtaken.
  */
-record ReplayedDeletes(KafkaSource source) {
+record ReplayedDeletes(KafkaSettings source) {
   /** The delete, or its tombstone, as a letter that waits for the event beside it. */
   static Reading keptBack(Reading delete) {
     Target target = requireNonNull(delete.target());

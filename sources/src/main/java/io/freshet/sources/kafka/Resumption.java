@@ -17,7 +17,7 @@ final class Resumption {
    * Approves the sweeps that dead letters have asked about, and vouches for a first read. If
    * neither waits, it gives up a snapshot that has not ended.
    */
-  static void resume(KafkaSource source, GroupSpec filled, Context context)
+  static void resume(KafkaSettings source, GroupSpec filled, Context context)
       throws InterruptedException {
     String name = source.name;
     if (SecondRows.vouch(context, name) || new ConnectWatch(source, context).vouch()) {

@@ -9,7 +9,6 @@ import io.freshet.model.InvalidInputException;
 import io.freshet.model.Proof;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.model.config.Setting;
 import io.freshet.sources.rows.GroupWriters;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -28,36 +27,26 @@ final class ReuseOfIds {
 
   private ReuseOfIds() {}
 
-  static boolean mayGoUnnoticed(Setting block, GroupSpec group, Configuration configuration) {
-    return KafkaSource.flag(block.get("reuses_ids"), true)
-        && group.id() == configuration.owner()
-        && !block.get("paths").get("life").isGiven();
-  }
-
-  static boolean couldPassOnValues(Configuration configuration) {
-    return configuration.groups().stream().anyMatch(configuration::endsWithItsItem);
-  }
-
   /** The topics of this source that could pass values on to a new item, under a configuration. */
   static List<String> topicsAtRiskIn(@Nullable Configuration configuration, String source) {
     JsonNode entry = configuration == null ? null : configuration.sources().get(source);
     return entry != null
-            && couldPassOnValues(requireNonNull(configuration))
+            && KafkaSettings.couldPassOnValues(requireNonNull(configuration))
             && entry.path("reuses_ids").asBoolean(true)
             && !entry.path("paths").hasNonNull("life")
-        ? KafkaSource.topicsIn(entry)
+        ? Topics.namedIn(entry)
         : List.of();
   }
 
   /** Whether it is the owner's source, and lacks a life or has another table that does. */
-  static boolean isUnguarded(Context context, KafkaSource source) {
+  static boolean isUnguarded(Context context, KafkaSettings source) {
     OldItemsRows.Tables tables = OldItemsRows.Tables.of(context.configuration());
     return source.mayMissLives || (tables != null && tables.ownersSource().equals(source.name));
   }
 
   /** Those that are known to be. Brokers that do not answer must not stop a change. */
-  static List<String> compactedAmong(List<String> names, KafkaSource source) {
-    Activity activity = new Activity(source.name, source.kind(), new SimpleMeterRegistry());
+  static List<String> compactedAmong(List<String> names, KafkaSettings source) {
+    Activity activity = new Activity(source.name, KafkaSettings.KIND, new SimpleMeterRegistry());
     try (Topics topics = new Topics(source.clients.admin(activity.secrets()), names, activity)) {
       return names.stream().filter(topics::isCompacted).toList();
     } catch (KafkaException | InvalidInputException e) {
@@ -82,7 +71,7 @@ final class ReuseOfIds {
    * To say that no id is used again ends the gap. Lives tell only later rows apart, so each group
    * that may hold a deleted item's value keeps a gap until it has been reloaded.
    */
-  static void endGapIfRemedied(Context context, KafkaSource source) throws InterruptedException {
+  static void endGapIfRemedied(Context context, KafkaSettings source) throws InterruptedException {
     Configuration configuration = context.configuration();
     if (source.group.id() != configuration.owner()
         || isUnguarded(context, source)
@@ -118,7 +107,7 @@ final class ReuseOfIds {
   }
 
   /** Takes an operator's word for the values without lives, and says whether there were any. */
-  static boolean keepLifelessValues(Context context, KafkaSource source)
+  static boolean keepLifelessValues(Context context, KafkaSettings source)
       throws InterruptedException {
     List<Gap> open =
         context.gaps().all().stream()

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the checks of {@link io.freshet.sources.rows} on a Kafka source's events. */
-record RowChecks(KafkaSource source, Context context) implements DoubtfulIds.Events {
+record RowChecks(KafkaSettings source, Context context) implements DoubtfulIds.Events {
   /** Divides the readings so that only the first of each part may need all before it staged. */
   static List<List<Reading>> parts(List<Reading> readings) {
     List<List<Reading>> parts = new ArrayList<>();
@@ -29,8 +29,9 @@ record RowChecks(KafkaSource source, Context context) implements DoubtfulIds.Eve
 
   /** The last checks before staging. Each gives one reading for each that it takes. */
   List<Reading> passed(List<Reading> readings) throws InterruptedException {
-    return source.paddedIds.passed(
-        context, source.reader.image.vanishedColumns.passed(context, source.name, readings));
+    return PaddedIds.of(source)
+        .passed(
+            context, source.reader.image.vanishedColumns.passed(context, source.name, readings));
   }
 
   /** The same for dead letters that are read again. */

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 
 /** A Kafka source's topics, as a {@link RowHistory} reads them. */
-record RowTopics(KafkaSource source, Activity activity) implements RowHistory.Topics {
+record RowTopics(KafkaSettings source, Activity activity) implements RowHistory.Topics {
   @Override
   public void read(RowHistory.Visitor visitor) throws InterruptedException {
     try (Topics topics = source.topics(activity);

@@ -18,7 +18,7 @@ import java.util.function.BiFunction;
  * Withholds the rows that a {@link Truncation} may have ended, from its question until the answer.
  * The {@link Sweeper}'s thread uses it.
  */
-record RowsInQuestion(KafkaSource source, Context context, Activity activity) {
+record RowsInQuestion(KafkaSettings source, Context context, Activity activity) {
   private interface Choice {
     boolean has(ItemId id, Cell cell, int shard);
   }

@@ -37,7 +37,7 @@ final class SentByConnect {
     static final Answer NONE = new Answer(0, false, 0);
   }
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Secrets secrets;
   private @Nullable Future<Answer> answer;
@@ -50,7 +50,7 @@ final class SentByConnect {
 
   private long movedAt;
 
-  SentByConnect(KafkaSource source, Context context, Secrets secrets) {
+  SentByConnect(KafkaSettings source, Context context, Secrets secrets) {
     this.source = source;
     this.context = context;
     this.secrets = secrets;
@@ -134,7 +134,7 @@ final class SentByConnect {
     Snapshot.Marker time =
         new Snapshot.Marker(new Change.Place(0, 0, millis, 0), 0, 0, true, 0, null);
     for (String topic : source.topics) {
-      if (!connect.hasCommitted(secrets, new Snapshot(topic, time, time, 0))) {
+      if (!new Snapshot(topic, time, time, 0).isCommittedBy(connect, secrets)) {
         return false;
       }
     }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.freshet.model.Change;
 import io.freshet.model.Gap;
 import io.freshet.model.LogEvent;
+import io.freshet.sources.support.Secrets;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,25 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param oldest the sum of the topic's oldest offsets, from before any of the rows was staged
  */
 record Snapshot(String topic, Marker first, Marker last, long oldest) {
-
-  /**
-   * When a snapshot's row was read, by the database.
-   *
-   * @param position where MySQL's log goes on after a connector's initial snapshot; else 0
-   */
-  record Taken(long millis, long position) {
-    static final Taken UNKNOWN = new Taken(0, 0);
-
-    static Taken later(Taken one, Taken other) {
-      return one.millis >= other.millis ? one : other;
-    }
-
-    /** Within the snapshot's own second, only its position dates a change in MySQL's log. */
-    boolean isBeforeInBinaryLog(long second, long changedAt) {
-      return second > millis / 1000
-          || (second == millis / 1000 && position != 0 && changedAt > position);
-    }
-  }
 
   /**
    * The event of a first or a last row.
@@ -125,12 +108,12 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
         && last.position() == other.last.position();
   }
 
-  Taken taken() {
-    return new Taken(last.place().sourceMillis(), isOnDemand() ? 0 : last.position());
+  SnapshotTime taken() {
+    return new SnapshotTime(last.place().sourceMillis(), isOnDemand() ? 0 : last.position());
   }
 
   /** Whether the event is a change that its connector has streamed since. */
-  boolean isFollowedBy(ReadEvent event, KafkaSource source) {
+  boolean isFollowedBy(ReadEvent event, KafkaSettings source) {
     LogEvent log = event.log();
     return log != null
         && !log.isOfSnapshot()
@@ -159,5 +142,9 @@ record Snapshot(String topic, Marker first, Marker last, long oldest) {
 
   private static boolean isMove(Gap gap) {
     return gap.cause().startsWith(Epochs.GAP);
+  }
+
+  boolean isCommittedBy(ConnectCheck connect, Secrets secrets) throws IOException {
+    return connect.hasCommitted(secrets, topic(), taken());
   }
 }

@@ -29,14 +29,14 @@ final class SnapshotArrival {
 
   final Snapshot snapshot;
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Activity activity;
   private final Set<TopicPartition> unproven;
   private final Map<TopicPartition, Long> newestRows = new HashMap<>();
   private long lookedAt = System.nanoTime();
   private long silentSince = lookedAt;
 
-  SnapshotArrival(KafkaSource source, Activity activity, Snapshot snapshot) {
+  SnapshotArrival(KafkaSettings source, Activity activity, Snapshot snapshot) {
     this.source = source;
     this.activity = activity;
     this.snapshot = snapshot;
@@ -67,7 +67,7 @@ final class SnapshotArrival {
       return unproven.isEmpty();
     }
     try {
-      return source.connectCheck.hasCommitted(activity.secrets(), snapshot);
+      return snapshot.isCommittedBy(source.connectCheck, activity.secrets());
     } catch (IOException e) {
       activity.problem(ConnectCheck.unanswered(e));
       return false;

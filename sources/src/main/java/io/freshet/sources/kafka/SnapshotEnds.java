@@ -31,14 +31,14 @@ final class SnapshotEnds {
     void catchUp() throws InterruptedException;
   }
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Activity activity;
   private final SnapshotLog log;
 
   /** The rows before which the topic has been searched, which is done once. */
   private final Set<Snapshot.Marker> searched = new HashSet<>();
 
-  SnapshotEnds(KafkaSource source, Activity activity, SnapshotLog log) {
+  SnapshotEnds(KafkaSettings source, Activity activity, SnapshotLog log) {
     this.source = source;
     this.activity = activity;
     this.log = log;
@@ -124,7 +124,7 @@ final class SnapshotEnds {
   private boolean hasEnded(Snapshot snapshot, Topics topics) throws InterruptedException {
     if (source.connectCheck != null) {
       try {
-        return source.connectCheck.hasCommitted(activity.secrets(), snapshot);
+        return snapshot.isCommittedBy(source.connectCheck, activity.secrets());
       } catch (IOException e) {
         activity.problem(ConnectCheck.unanswered(e));
         return false;

@@ -9,7 +9,6 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import io.freshet.sources.support.Task;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -252,7 +251,7 @@ final class SnapshotLog {
     }
   }
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Runnable onMarker;
   private final String prefix;
@@ -260,7 +259,7 @@ final class SnapshotLog {
   /** By key. It spares all but a few rows a call to the control group. */
   private final Map<String, Table> known = new HashMap<>();
 
-  SnapshotLog(KafkaSource source, Context context, Runnable onMarker) {
+  SnapshotLog(KafkaSettings source, Context context, Runnable onMarker) {
     this.source = source;
     this.context = context;
     this.onMarker = onMarker;
@@ -269,23 +268,6 @@ final class SnapshotLog {
 
   static String prefixOf(String source, int group) {
     return "sources/snapshots/" + source + "/" + group + "/";
-  }
-
-  /** An incremental snapshot has no first row and no last, so it is never known to be whole. */
-  static Set<Trait> traitsOf(Envelope envelope) {
-    if (!envelope.is("r") || envelope.isOfIncrementalSnapshot()) {
-      return Set.of();
-    }
-    Set<Trait> traits = EnumSet.of(Trait.OF_SNAPSHOT);
-    switch (envelope.payload.path("source").path("snapshot").asString("")) {
-      case "first", "first_in_data_collection" -> traits.add(Trait.FIRST_OF_SNAPSHOT);
-      case "last", "last_in_data_collection" -> traits.add(Trait.LAST_OF_SNAPSHOT);
-      default -> {}
-    }
-    if (envelope.isOfBlockingSnapshot()) {
-      traits.add(Trait.ON_DEMAND);
-    }
-    return traits;
   }
 
   /**

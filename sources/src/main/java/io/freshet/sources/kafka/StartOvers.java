@@ -32,8 +32,8 @@ final class StartOvers {
 
   /** The last first row with which a topic has shown that. */
   private record Note(String topic, Set<String> connectors, Snapshot.Marker row) {
-    Snapshot.Taken taken() {
-      return new Snapshot.Taken(row.place().sourceMillis(), row.position());
+    SnapshotTime taken() {
+      return new SnapshotTime(row.place().sourceMillis(), row.position());
     }
   }
 
@@ -47,7 +47,7 @@ final class StartOvers {
       long sinceMillis, Map<String, Long> done, long doubted, List<String> emptied) {}
 
   private final Reloads reloads;
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Secrets secrets;
   private final SnapshotLog snapshots;
@@ -147,7 +147,7 @@ final class StartOvers {
     try {
       return connect != null
           && connect.writersOf(secrets, topic).stream().allMatch(writer -> writer.copies(topic))
-          && connect.hasCommitted(secrets, new Snapshot(topic, note.row, note.row, 0));
+          && new Snapshot(topic, note.row, note.row, 0).isCommittedBy(connect, secrets);
     } catch (IOException e) {
       reloads.activity().problem(ConnectCheck.unanswered(e));
       return false;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * reader, or if it is lower. Whatever has been missed is reported first.
  */
 final class StartingPoints {
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Topics topics;
   private final Checkpoint checkpoint;
   private final Gaps gaps;
@@ -34,7 +34,7 @@ final class StartingPoints {
   private final Map<TopicPartition, OffsetAndMetadata> committed;
 
   StartingPoints(
-      KafkaSource source,
+      KafkaSettings source,
       Context context,
       Topics topics,
       Checkpoint checkpoint,

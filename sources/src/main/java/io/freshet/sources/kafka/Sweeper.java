@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * NamelessDeletes}, and the reloads that make up for lost events. All of it is durable before the
  * stream goes on, so a start finds what is left.
  */
-final class Sweeper {
+final class Sweeper implements FormerIds.Finder {
   private static final Duration IDLE = Duration.ofMillis(200);
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -39,7 +39,7 @@ final class Sweeper {
   final SnapshotLog snapshots;
   final StandingTakedowns takedowns;
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final Gaps gaps;
@@ -68,7 +68,7 @@ final class Sweeper {
   private volatile long lastNameless = choresRead.get();
   private volatile long readUpToNanos = System.nanoTime();
 
-  Sweeper(KafkaSource source, Context context, Activity activity, Gaps gaps, Epochs epochs) {
+  Sweeper(KafkaSettings source, Context context, Activity activity, Gaps gaps, Epochs epochs) {
     this.epochs = epochs;
     this.source = source;
     this.context = context;
@@ -87,7 +87,8 @@ final class Sweeper {
   }
 
   /** Asks for a reload of the compacted topics that begins after this call. */
-  void callFor() {
+  @Override
+  public void callFor() {
     calls.incrementAndGet();
   }
 
@@ -116,7 +117,8 @@ final class Sweeper {
     readUpToNanos = nanos;
   }
 
-  boolean mayHaveNamelessDeletes() {
+  @Override
+  public boolean mayHaveNamelessDeletes() {
     return namelessSettled < lastNameless;
   }
 
@@ -335,7 +337,8 @@ final class Sweeper {
       awaitOtherPartitions();
       try (Topics topics = source.topics(activity)) {
         for (Letter letter : page) {
-          Event event = source.reread(context, List.of(letter)).getFirst().event();
+          Event event =
+              new LetterReader(source).reread(context, List.of(letter)).getFirst().event();
           if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
             settle(truncation, topics, approved);
           }
@@ -378,7 +381,7 @@ final class Sweeper {
   /** Earlier releases withheld fewer rows while they asked about a truncation. */
   private void withholdRowsInQuestion() throws InterruptedException {
     for (Letter letter : letters.startingWith(Questions.ON_TRUNCATIONS, PAGE)) {
-      Event event = source.reread(context, List.of(letter)).getFirst().event();
+      Event event = new LetterReader(source).reread(context, List.of(letter)).getFirst().event();
       if (letter.group() == source.group.id() && event instanceof ReadEvent truncation) {
         try (Topics topics = source.topics(activity)) {
           new RowsInQuestion(source, context, activity)

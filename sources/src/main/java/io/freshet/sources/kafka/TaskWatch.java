@@ -41,7 +41,7 @@ final class TaskWatch {
       ", so no change arrives; read its status in Kafka Connect, and restart or resume it";
   private static final String UNANSWERED = "Kafka Connect has yet to show that Debezium runs";
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final ConnectCheck connect;
   private final Activity activity;
   private final Supplier<Optional<String>> absentReader;
@@ -50,7 +50,7 @@ final class TaskWatch {
   private int listingDue;
 
   private TaskWatch(
-      KafkaSource source,
+      KafkaSettings source,
       ConnectCheck connect,
       Activity activity,
       Supplier<Optional<String>> absentReader) {
@@ -61,7 +61,7 @@ final class TaskWatch {
   }
 
   /** Call it before the topics are read. */
-  static Running start(KafkaSource source, Activity activity) {
+  static Running start(KafkaSettings source, Activity activity) {
     ConnectCheck connect = source.connectCheck;
     if (connect == null || !source.isDebezium) {
       return () -> {};

@@ -10,7 +10,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 
 /** What {@code sources check} asks of a source's brokers. */
-record TopicCheck(KafkaSource source, Secrets secrets) {
+record TopicCheck(KafkaSettings source, Secrets secrets) {
   /** The columns of each topic's newest event that cannot fill their fields. */
   List<Problem> misfits() {
     KafkaConsumer<byte[], byte[]> consumer = source.clients.connectAlone(secrets, Map.of());

@@ -37,7 +37,7 @@ final class TopicEnds implements Running {
   private static final Duration UNPROVEN_LIMIT = Duration.ofSeconds(5);
 
   private final Admin admin;
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Activity activity;
   private final NewItemGate gate;
   private final Lag<Map<TopicPartition, Long>> lag;
@@ -56,7 +56,11 @@ final class TopicEnds implements Running {
    * @param gate has events that were returned, and count as unread
    */
   TopicEnds(
-      Admin admin, KafkaSource source, Activity activity, LongConsumer readUpTo, NewItemGate gate) {
+      Admin admin,
+      KafkaSettings source,
+      Activity activity,
+      LongConsumer readUpTo,
+      NewItemGate gate) {
     this.gate = gate;
     this.admin = admin;
     this.source = source;

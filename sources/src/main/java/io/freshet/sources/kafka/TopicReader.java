@@ -63,7 +63,7 @@ final class TopicReader {
 
   private final Hurry hurry = new Hurry();
   private final long beganAt = System.nanoTime();
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final Checkpoint checkpoint;
@@ -106,7 +106,7 @@ final class TopicReader {
   private boolean mustPollFewer;
 
   TopicReader(
-      KafkaSource source,
+      KafkaSettings source,
       Context context,
       Activity activity,
       Checkpoint checkpoint,

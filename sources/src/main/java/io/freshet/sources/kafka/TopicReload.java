@@ -63,7 +63,7 @@ final class TopicReload implements AutoCloseable {
   /** The events in which no id can be read now, as when their schemas are lost. */
   private final Set<Spot> unreadable = new HashSet<>();
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Context context;
   private final Activity activity;
   private final Reload reload;
@@ -71,7 +71,8 @@ final class TopicReload implements AutoCloseable {
   private final Topics topics;
   private final TopicScan scan;
 
-  TopicReload(KafkaSource source, Context context, Activity activity) throws InterruptedException {
+  TopicReload(KafkaSettings source, Context context, Activity activity)
+      throws InterruptedException {
     this.source = source;
     this.context = context;
     this.activity = activity;

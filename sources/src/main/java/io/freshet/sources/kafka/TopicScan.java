@@ -17,11 +17,11 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 
 /** Reads a source's topics beside its stream. It joins no consumer group, and commits nothing. */
 final class TopicScan implements AutoCloseable {
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Secrets secrets;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
-  TopicScan(KafkaSource source, Secrets secrets) {
+  TopicScan(KafkaSettings source, Secrets secrets) {
     this.source = source;
     this.secrets = secrets;
     consumer = source.clients.connectAlone(secrets, Map.of());

@@ -29,7 +29,7 @@ import org.apache.kafka.common.TopicPartition;
 final class TopicScout {
   private static final Duration PERIOD = Duration.ofMillis(250);
 
-  private final KafkaSource source;
+  private final KafkaSettings source;
   private final Activity activity;
   private final EarlyHolds holds;
   private final RegistryWait registry;
@@ -42,7 +42,7 @@ final class TopicScout {
 
   private long followedAt = System.nanoTime() - PERIOD.toNanos();
 
-  TopicScout(KafkaSource source, Activity activity, EarlyHolds holds, RegistryWait registry) {
+  TopicScout(KafkaSettings source, Activity activity, EarlyHolds holds, RegistryWait registry) {
     this.registry = registry;
     this.source = source;
     this.activity = activity;

@@ -36,11 +36,11 @@ final class TopicTails implements AutoCloseable {
       TopicPartition partition,
       String connector,
       String mark,
-      Snapshot.Taken taken,
+      SnapshotTime taken,
       boolean isInBinaryLog) {
     /** MySQL's offsets are in whole seconds, and count as past only the second before their own. */
-    Snapshot.Taken reachedByOffset() {
-      return new Snapshot.Taken(Math.max(0, taken.millis() - (isInBinaryLog ? 1000 : 0)), 0);
+    SnapshotTime reachedByOffset() {
+      return new SnapshotTime(Math.max(0, taken.millis() - (isInBinaryLog ? 1000 : 0)), 0);
     }
 
     boolean isWithinItsTable() {
@@ -60,7 +60,7 @@ final class TopicTails implements AutoCloseable {
   private final Secrets secrets;
   private final Map<String, TopicScan> scans = new HashMap<>();
 
-  TopicTails(KafkaSource own, Configuration configuration, Secrets secrets) {
+  TopicTails(KafkaSettings own, Configuration configuration, Secrets secrets) {
     scans.put(own.name, new TopicScan(own, secrets));
     this.configuration = configuration;
     this.secrets = secrets;
@@ -72,7 +72,7 @@ final class TopicTails implements AutoCloseable {
   }
 
   /** Whether each partition of the topic shows the end of a snapshot, or a later event. */
-  boolean isEveryPartitionPastSnapshot(KafkaSource source, String topic) {
+  boolean isEveryPartitionPastSnapshot(KafkaSettings source, String topic) {
     Map<TopicPartition, Tail> newest = new HashMap<>();
     tailsOf(source.name).forEach(tail -> newest.put(tail.partition(), tail));
     List<TopicPartition> partitions = scanOf(source.name).partitionsOf(topic);
@@ -87,16 +87,16 @@ final class TopicTails implements AutoCloseable {
   }
 
   /** When each connector took the newest snapshot whose rows end a partition of any source. */
-  Map<String, Snapshot.Taken> snapshotTimes() {
+  Map<String, SnapshotTime> snapshotTimes() {
     return allTails()
         .filter(Tail::isOfSnapshot)
-        .collect(Collectors.toMap(Tail::connector, Tail::taken, Snapshot.Taken::later));
+        .collect(Collectors.toMap(Tail::connector, Tail::taken, SnapshotTime::later));
   }
 
   /** For each connector, a time that its offset reaches with its newest event in any source. */
-  Map<String, Snapshot.Taken> newestTimes() {
+  Map<String, SnapshotTime> newestTimes() {
     return allTails()
-        .collect(Collectors.toMap(Tail::connector, Tail::reachedByOffset, Snapshot.Taken::later));
+        .collect(Collectors.toMap(Tail::connector, Tail::reachedByOffset, SnapshotTime::later));
   }
 
   /** Debezium's names for the connectors that sent the topic's newest events. */
@@ -152,7 +152,7 @@ final class TopicTails implements AutoCloseable {
               new TopicPartition(event.topic(), event.partition()),
               Columns.text(origin.path("name")),
               Columns.text(origin.path("snapshot")),
-              new Snapshot.Taken(
+              new SnapshotTime(
                   LogPosition.count(origin, "ts_ms"), inLog.showsStream() ? 0 : inLog.position()),
               inLog.isInBinaryLog()));
     }
@@ -163,7 +163,7 @@ final class TopicTails implements AutoCloseable {
         source,
         name -> {
           Setting block = Setting.root(configuration.yaml()).get("sources").get(name);
-          return new TopicScan(new KafkaSource(name, block, configuration, () -> true), secrets);
+          return new TopicScan(new KafkaSettings(name, block, configuration, () -> true), secrets);
         });
   }
 

@@ -33,7 +33,7 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
   /** What a table's name is made of, from its last part to its first. */
   private static final List<String> NAME_PARTS = List.of("table", "schema", "db", "name");
 
-  static Truncation of(ReadEvent event, long epoch, KafkaSource source, Topics topics) {
+  static Truncation of(ReadEvent event, long epoch, KafkaSettings source, Topics topics) {
     return new Truncation(
         event.inStream(),
         endOf(event.inStream(), event.sentAt(), epoch),
@@ -45,7 +45,7 @@ record Truncation(Change.Place place, long endedBy, Set<Long> ofTopic, Set<Integ
   }
 
   /** For the ids of late rows, which are all of the floor's own table. */
-  static Truncation of(Floors.Floor floor, long epoch, KafkaSource source, Topics topics) {
+  static Truncation of(Floors.Floor floor, long epoch, KafkaSettings source, Topics topics) {
     return new Truncation(
         floor.place(),
         floor.endedBy(epoch),

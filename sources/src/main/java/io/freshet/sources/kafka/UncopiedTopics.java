@@ -11,7 +11,7 @@ final class UncopiedTopics {
   private UncopiedTopics() {}
 
   /** What shows that; null if nothing does. A later snapshot in the topic may make up for it. */
-  static @Nullable String lackIn(KafkaSource source, TopicScan scan, Activity activity)
+  static @Nullable String lackIn(KafkaSettings source, TopicScan scan, Activity activity)
       throws InterruptedException {
     try (Topics topics = source.topics(activity)) {
       for (String topic : source.topics) {
@@ -28,7 +28,7 @@ final class UncopiedTopics {
     }
   }
 
-  private static boolean isNeverCopied(KafkaSource source, String topic, Secrets secrets) {
+  private static boolean isNeverCopied(KafkaSettings source, String topic, Secrets secrets) {
     try {
       return source.connectCheck != null
           && source.connectCheck.writersOf(secrets, topic).stream()

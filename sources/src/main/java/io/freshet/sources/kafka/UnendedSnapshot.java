@@ -14,7 +14,7 @@ import java.util.Objects;
  * only on evidence: a snapshot that is no older has been swept or left to an operator, or an
  * operator has given up.
  */
-record UnendedSnapshot(KafkaSource source, Context context, SnapshotLog snapshots) {
+record UnendedSnapshot(KafkaSettings source, Context context, SnapshotLog snapshots) {
   /** Opens or ends the gap. Only the {@link Sweeper}'s thread calls it. */
   void review(Questions questions, StartOvers others) throws InterruptedException {
     Snapshot.Marker start = snapshots.unendedStart();

@@ -85,7 +85,7 @@ public final class Upstream {
         filled.id() == all.owner() || filled.link() != null
             ? List.of()
             : all.sourcesOf(requireNonNull(all.group(all.owner()))).stream()
-                .flatMap(it -> KafkaSource.topicsIn(requireNonNull(all.sources().get(it))).stream())
+                .flatMap(it -> Topics.namedIn(requireNonNull(all.sources().get(it))).stream())
                 .toList();
     return new CaptureCheck(
         UsedColumns.of(mapping, !filled.many()),
@@ -210,7 +210,7 @@ public final class Upstream {
   }
 
   private void requireNoLossAmong(List<Objection> found) {
-    Optional<Problem> loss = Findings.lossAmong(found);
+    Optional<Problem> loss = Objection.lossAmong(found);
     if (loss.isPresent() && !Settings.text(block.get("on_gap"), "").equals("serve")) {
       throw block.error(
           "%s. If that is deliberate, give the source `on_gap: serve`, and then run `freshet sources resume %s`"

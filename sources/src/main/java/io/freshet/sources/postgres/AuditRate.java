@@ -23,12 +23,12 @@ final class AuditRate {
       where relkind = 'r'
       """;
 
-  private final PostgresSource source;
+  private final PostgresSettings source;
   private final Context context;
   private volatile int perSecond;
   private volatile long measuredAt = System.nanoTime() - KEPT.toNanos();
 
-  AuditRate(PostgresSource source, Context context) {
+  AuditRate(PostgresSettings source, Context context) {
     this.source = source;
     this.context = context;
     perSecond = source.auditPerSecond;

@@ -15,6 +15,7 @@ import io.freshet.sources.stream.Source;
 import io.freshet.sources.values.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * and {@code pg_get_expr}.
  */
 final class Catalog {
+  /** How long any query of a connector may take. */
+  static final Duration QUERY_PATIENCE = Duration.ofSeconds(30);
+
   private static final int OLDEST_SERVER = 14;
 
   private static final String RELATION =

@@ -32,7 +32,7 @@ import java.util.concurrent.TimeoutException;
  * of the items that have some in staging, and then of those that have some in the table.
  */
 record ChildCheck(
-    PostgresSource source, Context context, GroupSpec group, Activity activity, AuditRate rate)
+    PostgresSettings source, Context context, GroupSpec group, Activity activity, AuditRate rate)
     implements Check {
   @Override
   public int perSecond() {
@@ -44,7 +44,7 @@ record ChildCheck(
     Slots slots = new Slots(context, activity.name());
     Epoch epoch = slots.streaming(group.id());
     try (Connection connection =
-        source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
+        source.database.connect(activity.secrets(), Catalog.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
       rate.follow(connection, table);
       if (!requireNonNull(table.childKey()).findsChildren()) {

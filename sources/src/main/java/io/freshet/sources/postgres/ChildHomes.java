@@ -66,11 +66,6 @@ final class ChildHomes {
     names = new TableNames(session);
   }
 
-  static boolean areNeeded(Table table) {
-    ChildKey key = table.childKey();
-    return key != null && key.needsOwnRows();
-  }
-
   /** Call it with each round of messages, before any of them is applied. */
   void readAhead(List<PgOutput.Message> messages) throws SQLException, InterruptedException {
     Map<Integer, Round> rounds = new LinkedHashMap<>();

@@ -43,6 +43,9 @@ record Epoch(
     List<Storage> storage,
     @Nullable Long unreadAfter,
     @Nullable Long takenSlot) {
+  /** The part of a debt's version that names the transaction whose row is owed. */
+  static final int XID_PART = 3;
+
   static final int PARTS_OF_A_VERSION = 3;
   static final int ORDINAL_PART = 2;
 

@@ -65,6 +65,6 @@ record HarmlessDebts(Context context, List<Integer> groups) implements WriteStep
   }
 
   private static boolean isHarmless(Version debt) {
-    return debt.part(RowFetcher.XID_PART) >>> Integer.SIZE == 1;
+    return debt.part(Epoch.XID_PART) >>> Integer.SIZE == 1;
   }
 }

@@ -109,7 +109,7 @@ final class HotItems {
     if (key == null || wait == null || !wait.isOfItsRow(logged)) {
       return logged;
     }
-    if (!wait.sighting.visibility().shows(logged)) {
+    if (!wait.sighting.visibility().shows(logged.xid())) {
       // One row's changes show in their order.
       Set<String> changed = FamilySighting.keysIn(logged);
       boolean hasPassed = logged.commit() >= wait.sighting.visibility().logEnd();

@@ -169,7 +169,7 @@ final class KeylessLists {
     Map<Target, List<Debt>> shown = new HashMap<>();
     for (int left = debts.size(); left > 0; left--) {
       Debt debt = debts.remove();
-      if (!look.asked().contains(debt.target()) || !look.visibility().shows(debt.row())) {
+      if (!look.asked().contains(debt.target()) || !look.visibility().shows(debt.row().xid())) {
         missed.add(debt.target());
         debts.add(debt);
       } else if (missed.contains(debt.target())) {

@@ -101,7 +101,7 @@ record Layout(
 
   /** Whether own rows know the children's items: as the table is now, or as it was in the log. */
   boolean usesOwnRows() {
-    return ChildHomes.areNeeded(table) || !relation.identity().contains(table.mapping().idColumn());
+    return table.needsChildHomes() || !relation.identity().contains(table.mapping().idColumn());
   }
 
   boolean isWhole() {

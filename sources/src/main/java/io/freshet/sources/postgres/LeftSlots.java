@@ -7,7 +7,6 @@ import io.freshet.control.Metadata;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.Setting;
-import io.freshet.sources.SourceStatus;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -125,7 +124,7 @@ public final class LeftSlots {
     Setting login = Setting.root(note.login());
     Secrets secrets = new Secrets();
     try (Connection connection =
-        new Database(login.get("url"), login).connect(secrets, Connector.QUERY_PATIENCE)) {
+        new Database(login.get("url"), login).connect(secrets, Catalog.QUERY_PATIENCE)) {
       // The address may lead to the source's new server by now, whose slot is in use.
       if (Database.column(connection, "select system_identifier from pg_control_system()")
           .contains(note.server())) {
@@ -180,7 +179,7 @@ public final class LeftSlots {
   }
 
   /** The slots that could not be dropped; none while the control group is away. */
-  public static CompletableFuture<List<SourceStatus>> status(Context context) {
+  public static CompletableFuture<List<Left>> status(Context context) {
     return notes(context)
         .exceptionally(_ -> List.of())
         .completeOnTimeout(List.of(), STATUS_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
@@ -191,12 +190,12 @@ public final class LeftSlots {
                 .toList());
   }
 
-  private static SourceStatus statusOf(Note note) {
+  private static Left statusOf(Note note) {
     String detail =
         ("its replication slot is left on a server that it no longer reads, which keeps its log: %s."
                 + " If that server is gone for good, run `freshet sources resume %s`")
             .formatted(note.problem(), note.handle());
-    return new SourceStatus(note.source() + " (former)", "postgres", "", "retrying", detail, 0, 0L);
+    return new Left(note.source(), detail);
   }
 
   private static CompletableFuture<List<Note>> notes(Context context) {
@@ -210,4 +209,7 @@ public final class LeftSlots {
   private static Stored<Note> stored(Context context, Note note) {
     return new Stored<>(context.metadata(), note.key(), Note.class);
   }
+
+  /** A former source whose slot is not dropped yet, and what to do about it. */
+  public record Left(String source, String detail) {}
 }

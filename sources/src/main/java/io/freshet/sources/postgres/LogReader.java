@@ -60,6 +60,7 @@ final class LogReader implements AutoCloseable {
 
   private final Deque<Sent> sent = new ArrayDeque<>();
   private final Session session;
+  private final Scout scout;
   private final Epoch epoch;
   private final Continuity continuity;
   private final Sink sink;
@@ -85,8 +86,9 @@ final class LogReader implements AutoCloseable {
 
   private long committed;
 
-  LogReader(Session session, Continuity continuity) {
+  LogReader(Session session, Continuity continuity, Scout scout) {
     this.session = session;
+    this.scout = scout;
     this.continuity = continuity;
     epoch = session.epoch;
     Context context =
@@ -102,7 +104,7 @@ final class LogReader implements AutoCloseable {
             context,
             Origin.live(session.activity.name()).with(Atomicity.OWING_FAILURES),
             session.activity);
-    session.scout.lookAheadWhile(() -> sink.isThrottled() && continuity.isProven());
+    scout.lookAheadWhile(() -> sink.isThrottled() && continuity.isProven());
     relations = new Relations(session.tables);
     names = new TableNames(session);
     homes = new ChildHomes(session);
@@ -123,7 +125,7 @@ final class LogReader implements AutoCloseable {
     // A round that is read ahead is parsed before its relations have been applied.
     Relations parsed = new Relations(session.tables);
     PgOutput log = new PgOutput(stream, text, parsed::mappedColumns);
-    boolean needsHomes = session.tables.stream().anyMatch(ChildHomes::areNeeded);
+    boolean needsHomes = session.tables.stream().anyMatch(Table::needsChildHomes);
     boolean hasChildren = session.tables.stream().anyMatch(table -> table.childKey() != null);
     long handedOver = 0;
     while (true) {
@@ -265,7 +267,7 @@ final class LogReader implements AutoCloseable {
       throws SQLException, IOException, InterruptedException {
     Version version = epoch.versionOf(transaction, ++ordinal);
     if (++rowChanges == Scout.ROWS_OF_A_LARGE_TRANSACTION && continuity.isProven()) {
-      session.scout.lookPast(transaction.commit());
+      scout.lookPast(transaction.commit());
     }
     boolean inherited = epoch.inherits(transaction.commit());
     for (Layout layout : relations.layouts(change.oid())) {

@@ -26,7 +26,7 @@ record LoggedRow(Table.Tuple row, long xid, boolean mustBeRead, @Nullable Change
   Version versionToRead() {
     Table.Tuple verdict = verdict();
     boolean isHarmless = verdict != null && !mayHideOnceDeleted(verdict);
-    return row.place().withPart(RowFetcher.XID_PART, isHarmless ? xid | HarmlessDebts.MARK : xid);
+    return row.place().withPart(Epoch.XID_PART, isHarmless ? xid | HarmlessDebts.MARK : xid);
   }
 
   /**

@@ -85,7 +85,7 @@ final class Lookahead {
   /** The row as this change or a later one left it; null if that is not to be had. */
   private @Nullable Sighting sight(LoggedRow logged) throws InterruptedException {
     Look look = lookFor(logged);
-    return look == null || !look.visibility().shows(logged)
+    return look == null || !look.visibility().shows(logged.xid())
         ? null
         : look.found().get(logged.row().id());
   }
@@ -95,7 +95,7 @@ final class Lookahead {
     Look last = looks.get(logged.group());
     if (last != null
         && last.asked().contains(logged.row().id())
-        && (last.visibility().shows(logged) || System.nanoTime() - impatientUntil < 0)) {
+        && (last.visibility().shows(logged.xid()) || System.nanoTime() - impatientUntil < 0)) {
       return last;
     }
     List<ItemId> ids =
@@ -116,7 +116,7 @@ final class Lookahead {
       throws SQLException, InterruptedException {
     long began = System.nanoTime();
     Visibility visibility = Visibility.of(connection);
-    while (!visibility.shows(first) && System.nanoTime() - impatientUntil >= 0) {
+    while (!visibility.shows(first.xid()) && System.nanoTime() - impatientUntil >= 0) {
       connection.rollback();
       Thread.sleep(1);
       if (System.nanoTime() - began > SHOW_PATIENCE_NANOS) {

@@ -3,7 +3,6 @@ package io.freshet.sources.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.freshet.model.CaseFolding;
 import io.freshet.model.Change;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
@@ -13,7 +12,6 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
-import io.freshet.sources.sql.Database;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
@@ -23,37 +21,22 @@ import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Secrets;
-import io.freshet.sources.support.Settings;
 import io.freshet.sources.support.Stored;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A source of {@code type: postgres}. */
 public final class PostgresSource implements Source {
-  final Database database;
-  final String publication;
-  final int auditPerSecond;
-  final boolean namesAuditRate;
-  final int snapshotReaders;
-
-  private final String name;
-  private final List<TableMapping> mappings;
-  private final boolean managesPublication;
-
-  /** The groups whose tables have an id that ignores case, once the catalog has been read. */
-  private final CompletableFuture<Set<Integer>> caseless = new CompletableFuture<>();
+  private final PostgresSettings source;
 
   /**
    * @throws InvalidInputException naming the cause and the place
@@ -67,31 +50,7 @@ public final class PostgresSource implements Source {
    */
   public PostgresSource(
       String name, Setting block, Configuration configuration, String collectionId) {
-    this.name = name;
-    block.allowOnly(
-        "type",
-        "on_gap",
-        "url",
-        "user",
-        "password",
-        "publication",
-        "tables",
-        "audit_per_second",
-        "snapshot_readers");
-    database = new Database(block.get("url"), block);
-    auditPerSecond = Settings.auditRate(block);
-    namesAuditRate = block.get("audit_per_second").isGiven();
-    snapshotReaders = Settings.integer(block.get("snapshot_readers"), 1, 256, 8);
-    managesPublication = !block.get("publication").isGiven();
-    publication = Settings.text(block.get("publication"), Slots.publicationOf(collectionId, name));
-    if (!publication.matches("[a-z_][a-z0-9_]{0,62}")) {
-      throw block.get("publication").error("use lower-case letters, digits and '_'");
-    }
-    mappings =
-        block.get("tables").values().stream()
-            .map(entry -> TableMapping.read(entry, configuration))
-            .sorted(Comparator.comparingInt(mapping -> mapping.group().id()))
-            .toList();
+    source = new PostgresSettings(name, block, configuration, collectionId);
   }
 
   @Override
@@ -101,27 +60,17 @@ public final class PostgresSource implements Source {
 
   @Override
   public List<GroupSpec> groups() {
-    return mappings.stream().map(TableMapping::group).toList();
+    return source.groups();
   }
 
   @Override
   public Running start(Context context, Activity activity, Errands errands) {
-    return new Connector(this, context, activity, errands);
+    return new Sessions(source, context, activity, errands);
   }
 
   @Override
   public Future<Boolean> mayIgnoreCaseOfIds(GroupSpec group) {
-    return caseless.thenApply(groups -> groups.contains(group.id()));
-  }
-
-  void noteTables(List<Table> tables) {
-    if (tables.size() == mappings.size()) {
-      caseless.complete(
-          tables.stream()
-              .filter(table -> table.columns().getFirst().equality() != CaseFolding.NONE)
-              .map(table -> table.mapping().group().id())
-              .collect(Collectors.toSet()));
-    }
+    return source.caseless.thenApply(groups -> groups.contains(group.id()));
   }
 
   @Override
@@ -129,11 +78,12 @@ public final class PostgresSource implements Source {
       Context context, Activity activity, ByteString encoded, Errands.Sender stream)
       throws Exception {
     RangeCopy.Order order = Stored.decode("an errand", encoded, RangeCopy.Order.class);
-    try (Connection connection = database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
+    try (Connection connection =
+        source.database.connect(activity.secrets(), Catalog.QUERY_PATIENCE)) {
       if (!Slots.startOf(connection).equals(order.server())) {
         throw new UnavailableException("the url leads to another server from here");
       }
-      List<Table> tables = tables(connection, order.epoch());
+      List<Table> tables = source.tables(connection, order.epoch());
       return new RangeCopy(Session.contextOf(context, tables), activity, tables, connection, stream)
           .run(order);
     }
@@ -141,13 +91,13 @@ public final class PostgresSource implements Source {
 
   @Override
   public void requireZonesFor(Collection<FieldRef> newBounds) {
-    if (mappings.stream()
+    if (source.mappings.stream()
         .noneMatch(
             table -> newBounds.stream().anyMatch(bound -> bound.group() == table.group().id()))) {
       return;
     }
-    try (Connection connection = database.connect(new Secrets(), Connector.QUERY_PATIENCE)) {
-      Map<FieldRef, Problem> zoneless = catalog(connection).zoneless();
+    try (Connection connection = source.database.connect(new Secrets(), Catalog.QUERY_PATIENCE)) {
+      Map<FieldRef, Problem> zoneless = source.catalog(connection).zoneless();
       for (FieldRef bound : newBounds) {
         Problem problem = zoneless.get(bound);
         if (problem != null) {
@@ -162,8 +112,8 @@ public final class PostgresSource implements Source {
 
   @Override
   public List<Problem> check(Secrets secrets, Set<String> planned) {
-    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
-      Catalog catalog = catalog(connection);
+    try (Connection connection = source.database.connect(secrets, Catalog.QUERY_PATIENCE)) {
+      Catalog catalog = source.catalog(connection);
       List<Problem> problems = new ArrayList<>(catalog.problems(planned));
       problems.addAll(catalog.misfits());
       Catalog.checkRoomForSlot(connection).ifPresent(problems::add);
@@ -180,8 +130,8 @@ public final class PostgresSource implements Source {
   public Optional<Check> audit(Context context, GroupSpec group, Activity activity) {
     return Optional.of(
         group.many()
-            ? new ChildCheck(this, context, group, activity, new AuditRate(this, context))
-            : new TableCheck(this, context, group, activity));
+            ? new ChildCheck(source, context, group, activity, new AuditRate(source, context))
+            : new TableCheck(source, context, group, activity));
   }
 
   /**
@@ -204,21 +154,22 @@ public final class PostgresSource implements Source {
   @Override
   public List<@Nullable Change> recreate(Context context, List<Letter> letters)
       throws InterruptedException {
-    Slots slots = new Slots(context, name);
+    Slots slots = new Slots(context, source.name);
     Epoch epoch = slots.current();
     if (epoch == null || epoch.wasGivenUp()) {
-      throw new UnavailableException("source " + name + " is not following its database");
+      throw new UnavailableException("source " + source.name + " is not following its database");
     }
     int owner = context.configuration().owner();
     List<ItemId> ids =
         letters.stream().map(letter -> ItemId.of(requireNonNull(letter.item()))).toList();
     Secrets secrets = new Secrets();
-    try (Connection connection = database.connect(secrets, Connector.QUERY_PATIENCE)) {
+    try (Connection connection = source.database.connect(secrets, Catalog.QUERY_PATIENCE)) {
       List<@Nullable Change> changes = new ArrayList<>();
       while (changes.size() < ids.size()) {
         List<ItemId> rest = ids.subList(changes.size(), ids.size());
         MarkedRead read =
-            MarkedRead.of(connection, slots, epoch, () -> table(connection, epoch, owner), rest);
+            MarkedRead.of(
+                connection, slots, epoch, () -> source.table(connection, epoch, owner), rest);
         read.asked().forEach(id -> changes.add(asNow(id, owner, read)));
       }
       return changes;
@@ -238,39 +189,15 @@ public final class PostgresSource implements Source {
 
   @Override
   public void resume(Context context) throws InterruptedException {
-    if (new IdSpelling(context, name).accept()) {
+    if (new IdSpelling(context, source.name).accept()) {
       return;
     }
-    Slots slots = new Slots(context, name);
+    Slots slots = new Slots(context, source.name);
     Epoch epoch = slots.current();
     List<Integer> groups = groups().stream().map(GroupSpec::id).toList();
     if (epoch == null || groups.stream().noneMatch(epoch::asksAbout)) {
-      throw new InvalidInputException("source " + name + " is not paused");
+      throw new InvalidInputException("source " + source.name + " is not paused");
     }
     slots.update(epoch, now -> now.approved(groups));
-  }
-
-  Catalog catalog(Connection connection) throws SQLException {
-    return new Catalog(connection, mappings, publication, managesPublication);
-  }
-
-  /** A group's table. It fails unless a query shows what the epoch's log should have brought. */
-  Table table(Connection connection, Epoch epoch, int group) throws SQLException {
-    Table table = Table.feeding(group, tables(connection, epoch));
-    if (table.isBroken()) {
-      throw new UnavailableException(table.name() + " cannot be read; `sources check` says why");
-    }
-    return table;
-  }
-
-  private List<Table> tables(Connection connection, Epoch epoch) throws SQLException {
-    Catalog catalog = catalog(connection);
-    if (catalog.stopsAllTables()) {
-      throw new UnavailableException(catalog.complaint());
-    }
-    if (!epoch.origin().endsWith("/" + catalog.fingerprint())) {
-      throw new UnavailableException("the tables have changed, and a new snapshot is due");
-    }
-    return catalog.tables();
   }
 }

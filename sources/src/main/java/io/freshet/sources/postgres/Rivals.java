@@ -108,7 +108,7 @@ final class Rivals implements WriteStep {
             rival.part(0),
             Long.MAX_VALUE,
             own.part(1),
-            own.part(RowFetcher.XID_PART),
+            own.part(Epoch.XID_PART),
             own.part(Epoch.ORDINAL_PART),
             epoch.number());
     ItemId id = change.id();
@@ -134,7 +134,7 @@ final class Rivals implements WriteStep {
     Map<Target, Row> rows = Target.read(context, ties.values().stream().map(Target::of).toList());
     ties.forEach((i, change) -> {
       Version latest = requireNonNull(rows.get(Target.of(change))).cell(change.group()).latest();
-      if (change.version().size() > RowFetcher.XID_PART
+      if (change.version().size() > Epoch.XID_PART
           || (latest != null && latest.isAfter(change.version()))) {
         WriteResult tie = results.get(i);
         results.set(

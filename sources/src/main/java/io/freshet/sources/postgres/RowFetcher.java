@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * the stream has caught up: by then a newer version has replaced the debt, and hides this answer.
  */
 final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
-  static final int XID_PART = 3;
   static final Endpoint.Limits LIMITS = new Endpoint.Limits(200, 1);
 
   /**
@@ -47,8 +46,8 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
 
     /** A debt that names no transaction may be for the row of any commit up to its own. */
     boolean holdsUp(Version debt) {
-      return (debt.part(XID_PART) != 0 && !TableRows.isAsked(debt))
-          ? xids.contains(debt.part(XID_PART) & ~HarmlessDebts.MARK)
+      return (debt.part(Epoch.XID_PART) != 0 && !TableRows.isAsked(debt))
+          ? xids.contains(debt.part(Epoch.XID_PART) & ~HarmlessDebts.MARK)
           : firstCommit != Long.MAX_VALUE && firstCommit <= debt.part(1);
     }
   }
@@ -170,7 +169,7 @@ final class RowFetcher implements Endpoint.Transport<Staging.Debt, Change> {
     children
         .paying(families, payable, floorAfterReading())
         .forEach(paid -> answers.put(paid.id(), () -> paid));
-    if (ChildHomes.areNeeded(table)) {
+    if (table.needsChildHomes()) {
       // The answers go by the children's own rows too, which are ahead of their items.
       session.watermark.catchUp(reader.connection());
     }

@@ -63,14 +63,14 @@ final class Scout {
   }
 
   private final Session session;
-  private final Connector connector;
+  private final Connections connections;
   private final BlockingQueue<Long> largeCommits = new LinkedBlockingQueue<>();
   private volatile long reached = -1;
   private volatile BooleanSupplier isThrottled = () -> false;
 
-  Scout(Session session, Connector connector) {
+  Scout(Session session, Connections connections) {
     this.session = session;
-    this.connector = connector;
+    this.connections = connections;
   }
 
   void lookPast(long commit) {
@@ -117,14 +117,14 @@ final class Scout {
   }
 
   private void readFrom(long position) throws SQLException, InterruptedException {
-    Connection replication = connector.connectForReplication();
+    Connection replication = connections.connectForReplication();
     try {
       if (Database.column(replication, HAS_ROOM).contains("f")) {
         warn("max_replication_slots or max_wal_senders has fewer than two to spare");
         return;
       }
-      String own = connector.slots.name(session.epoch);
-      String copy = connector.slots.temporaryName(replication.unwrap(PGConnection.class));
+      String own = connections.slots.name(session.epoch);
+      String copy = connections.slots.temporaryName(replication.unwrap(PGConnection.class));
       Database.column(
           replication,
           "select pg_copy_logical_replication_slot(?::name, ?::name, true)",
@@ -132,7 +132,7 @@ final class Scout {
           copy);
       ServerText text = session.catalog.text();
       LogStream stream =
-          new LogStream(replication, copy, position, connector.source.publication, text);
+          new LogStream(replication, copy, position, connections.source.publication, text);
       try (Task _ = Task.light("postgres-scout-status", session.activity, stream::keepAlive)) {
         read(stream);
       }

@@ -26,6 +26,22 @@ final class Session {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final int HEARTBEATS_PER_LOOK = 3;
 
+  /** The work that a session starts and stops. */
+  interface Parts {
+    Running startPayingDebts();
+
+    void takeSnapshot() throws Exception;
+
+    /** Looks ahead in the log, past a large transaction or while staging throttles. */
+    void scout() throws Exception;
+
+    /** The furthest position from which that has announced a change. */
+    long scoutedTo();
+
+    void readLog(LogStream stream, Continuity continuity)
+        throws SQLException, IOException, InterruptedException;
+  }
+
   /** Fails a batch for good, and so the session. The next one reads its changes again. */
   private static final class Ended extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -48,13 +64,12 @@ final class Session {
   final Catalog catalog;
   final List<Table> tables;
   final Rivals rivals;
-  final Scout scout;
   final Watermark watermark = new Watermark();
   final RecentCommits recentCommits = new RecentCommits();
   final OwedRows owedRows = new OwedRows();
 
   final NewItems newItems;
-  final Connector connector;
+  final Connections connections;
 
   /** When the server was started. */
   final String server;
@@ -70,21 +85,20 @@ final class Session {
   private volatile boolean outdated;
   private volatile long firstHeartbeat = Long.MAX_VALUE;
 
-  Session(Connector connector, Catalog catalog, Slots.Opened slot) {
-    this.connector = connector;
+  Session(Connections connections, Catalog catalog, Slots.Opened slot) {
+    this.connections = connections;
     epoch = slot.epoch();
     phase = epoch.phase();
     continuity = new Continuity(epoch.trail(), slot.position(), slot.server());
-    lag = new Lag<>(connector.activity);
+    lag = new Lag<>(connections.activity);
     server = slot.server();
-    context = contextOf(connector.context, catalog.tables());
-    activity = connector.activity;
+    context = contextOf(connections.context, catalog.tables());
+    activity = connections.activity;
     tables = catalog.tables();
     this.catalog = catalog;
     lastSound = catalog;
     newItems = new NewItems(context);
     rivals = new Rivals(context, epoch);
-    scout = new Scout(this, connector);
   }
 
   /** The context through which every row of these tables is written. */
@@ -93,11 +107,11 @@ final class Session {
   }
 
   Connection connect() throws SQLException {
-    return connector.connect();
+    return connections.connect();
   }
 
   Epoch update(UnaryOperator<Epoch> change) throws InterruptedException {
-    Epoch updated = connector.slots.update(epoch, change);
+    Epoch updated = connections.slots.update(epoch, change);
     phase = updated.wasGivenUp() ? Epoch.Phase.VOID : updated.phase();
     if (updated.phase() != Epoch.Phase.STREAM && phaseChanges.availablePermits() == 0) {
       phaseChanges.release();
@@ -119,7 +133,7 @@ final class Session {
 
   /** Its writes take none of the steps that the changes of items take. */
   Context plainContext() {
-    return connector.context;
+    return connections.context;
   }
 
   /** No change at or below it will reach staging for the first time; null during a snapshot. */
@@ -208,14 +222,15 @@ final class Session {
     Version rival = rivals.highest();
     if (rival != null) {
       update(Epoch::voided);
-      connector.slots.skipEpochsThrough(rival.part(0));
+      connections.slots.skipEpochsThrough(rival.part(0));
       throw new UnavailableException(
           "staging holds version " + rival + " from another writer, so a higher epoch begins");
     }
   }
 
   /** Streams until something fails, or the epoch is outdated. */
-  void run(Connection replication) throws SQLException, IOException, InterruptedException {
+  void run(Connection replication, Parts parts)
+      throws SQLException, IOException, InterruptedException {
     if (wasRewritten(catalog.storage())) {
       return;
     }
@@ -226,19 +241,19 @@ final class Session {
     LogStream stream =
         new LogStream(
             replication,
-            connector.slots.name(epoch),
+            connections.slots.name(epoch),
             0,
-            connector.source.publication,
+            connections.source.publication,
             catalog.text());
     saveTrail(false);
     List<Running> helpers = new ArrayList<>();
-    helpers.add(new RowDebts(this));
+    helpers.add(parts.startPayingDebts());
     helpers.add(Task.light("postgres-status", activity, stream::keepAlive));
     helpers.add(Task.light("postgres-watch", activity, () -> watch(replication, stream, look)));
-    helpers.add(Task.heavy("postgres-snapshot", activity, () -> new Snapshot(this).run()));
-    helpers.add(Task.heavy("postgres-scout", activity, scout::run));
-    try (LogReader log = new LogReader(this, continuity)) {
-      log.run(stream, catalog.text());
+    helpers.add(Task.heavy("postgres-snapshot", activity, parts::takeSnapshot));
+    helpers.add(Task.heavy("postgres-scout", activity, parts::scout));
+    try {
+      parts.readLog(stream, continuity);
     } catch (SQLException e) {
       if (!outdated) {
         throw e;
@@ -249,10 +264,10 @@ final class Session {
       }
     } finally {
       watermark.end();
-      connector.stop(helpers);
+      connections.stop(helpers);
       // Every other state says that live changes flow, and a pause would hide why they do not.
       activity.enter("starting", "");
-      seal();
+      seal(parts);
     }
   }
 
@@ -264,12 +279,12 @@ final class Session {
   }
 
   /** Records the very last commit read, which spares a snapshot if the server restarts now. */
-  private void seal() {
+  private void seal(Parts parts) {
     boolean interrupted = Thread.interrupted();
     try {
       long position = watermark.acknowledged();
       saveTrail(
-          (epoch.trail().exact() || position >= firstHeartbeat) && position > scout.reached());
+          (epoch.trail().exact() || position >= firstHeartbeat) && position > parts.scoutedTo());
     } catch (UnavailableException e) {
       // The trail stays inexact, which is safe.
     } catch (InterruptedException e) {
@@ -311,7 +326,7 @@ final class Session {
     if (phase == Epoch.Phase.VOID || !holdsSlot(look.connection(), look.reader())) {
       return false;
     }
-    Catalog now = connector.catalog(look.connection());
+    Catalog now = connections.catalog(look.connection());
     if (!now.isSound()
         || !now.fingerprint().equals(catalog.fingerprint())
         || wasRewritten(now.storage())) {
@@ -333,7 +348,7 @@ final class Session {
             connection,
             "select 1 from pg_replication_slots where slot_name = ?"
                 + " and coalesce(active_pid, 0) = ?",
-            connector.slots.name(epoch),
+            connections.slots.name(epoch),
             Integer.toString(reader))
         .isEmpty();
   }

@@ -343,4 +343,10 @@ record Table(
         Database.query(
             connection, OPEN_WRITERS, row -> Long.parseLong(row.getString(1)), table, table));
   }
+
+  /** Whether it is a child table whose log may name a child without its item. */
+  boolean needsChildHomes() {
+    ChildKey key = childKey();
+    return key != null && key.needsOwnRows();
+  }
 }

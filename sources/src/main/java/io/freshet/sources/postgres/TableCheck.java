@@ -39,14 +39,14 @@ import java.util.concurrent.TimeoutException;
 final class TableCheck implements Check {
   private static final int MANY_ROWS = 50;
 
-  private final PostgresSource source;
+  private final PostgresSettings source;
   private final Context context;
   private final GroupSpec group;
   private final Activity activity;
   private final Slots slots;
   private final AuditRate rate;
 
-  TableCheck(PostgresSource source, Context context, GroupSpec group, Activity activity) {
+  TableCheck(PostgresSettings source, Context context, GroupSpec group, Activity activity) {
     this.source = source;
     this.context = context;
     this.group = group;
@@ -64,7 +64,7 @@ final class TableCheck implements Check {
   public Page page(Place place, int rows, Mode mode) throws InterruptedException, SQLException {
     Epoch epoch = slots.streaming(group.id());
     try (Connection connection =
-        source.database.connect(activity.secrets(), Connector.QUERY_PATIENCE)) {
+        source.database.connect(activity.secrets(), Catalog.QUERY_PATIENCE)) {
       Table table = source.table(connection, epoch, group.id());
       rate.follow(connection, table);
       TableReader reader = new TableReader(connection, table, epoch.snapshotVersion());

@@ -96,8 +96,8 @@ final class TableCopy {
     this.session = session;
     this.table = table;
     cutter = new TableReader(connection, table, session.epoch.snapshotVersion());
-    errands = session.connector.errands;
-    readers = session.connector.source.snapshotReaders;
+    errands = session.connections.errands;
+    readers = session.connections.source.snapshotReaders;
     cutUpTo = after;
   }
 

@@ -36,10 +36,6 @@ record Visibility(int firstUnended, Set<Integer> running, long logEnd) {
     return new Visibility(ids.get(1), ids.stream().skip(2).collect(Collectors.toSet()), logEnd);
   }
 
-  boolean shows(LoggedRow logged) {
-    return shows(logged.xid());
-  }
-
   boolean shows(long xid) {
     return (int) xid - firstUnended < 0 && !running.contains((int) xid);
   }

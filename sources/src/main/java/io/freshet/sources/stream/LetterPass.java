@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.Change;
 import io.freshet.model.Row;
-import io.freshet.sources.DeadLetter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.staging.Origin;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,13 @@ public final class LetterPass {
    * @param next the position after which letters may be left that it did not reach
    */
   public record Tally(long removed, long left, @Nullable String next) {}
+
+  /**
+   * The first {@code limit} letters above a position.
+   *
+   * @param isTooNew whether a letter of this date came after the range was chosen
+   */
+  public record Range(String after, long limit, Predicate<Instant> isTooNew) {}
 
   /** Finds the letters that a connector must keep until it has done what an operator approved. */
   public interface Approved {
@@ -71,7 +78,7 @@ public final class LetterPass {
    * A letter may wait for another of its item's, or get a new position. So a replay that has
    * reached all letters goes through them again, as long as that changes any.
    */
-  public Tally after(DeadLetter.Selection which) throws InterruptedException {
+  public Tally after(Range which) throws InterruptedException {
     long removed = 0;
     while (true) {
       hasChangedAny = false;
@@ -84,7 +91,7 @@ public final class LetterPass {
     }
   }
 
-  private Tally once(DeadLetter.Selection which) throws InterruptedException {
+  private Tally once(Range which) throws InterruptedException {
     long limit = which.limit();
     long removed = 0;
     long seen = 0;
@@ -97,7 +104,7 @@ public final class LetterPass {
       removed +=
           settle(
               page.stream()
-                  .filter(letter -> !which.cameBefore(Instant.ofEpochMilli(letter.atMillis())))
+                  .filter(letter -> !which.isTooNew().test(Instant.ofEpochMilli(letter.atMillis())))
                   .filter(letter -> !isSpared(letter))
                   .toList());
       seen += page.size();

@@ -58,4 +58,11 @@ public final class Settings {
     }
     return group;
   }
+
+  public static boolean flag(Setting setting, boolean unset) {
+    if (setting.isGiven() && !setting.json().isBoolean()) {
+      throw setting.error("expected true or false");
+    }
+    return setting.isGiven() ? setting.json().booleanValue() : unset;
+  }
 }

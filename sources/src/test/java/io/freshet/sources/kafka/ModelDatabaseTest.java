@@ -287,7 +287,7 @@ class ModelDatabaseTest {
       Reader(String table) {
         this.table = table;
         Setting block = Setting.root(configuration.yaml()).get("sources").get(table);
-        events = new KafkaSource(table, block, configuration, () -> true).reader;
+        events = new KafkaSettings(table, block, configuration, () -> true).reader;
         behind = new BehindSnapshot(events, room, _ -> false);
       }
 

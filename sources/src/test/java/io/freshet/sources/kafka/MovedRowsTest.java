@@ -33,7 +33,7 @@ class MovedRowsTest {
   private final List<List<Reading>> partitions =
       List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
   private Configuration configuration;
-  private KafkaSource source;
+  private KafkaSettings source;
   private Row row = Row.EMPTY;
   private long sequence;
   private long lsn;
@@ -68,7 +68,7 @@ class MovedRowsTest {
             """
                 .formatted(setting));
     Setting block = Setting.root(configuration.yaml()).get("sources").get("videos");
-    source = new KafkaSource("videos", block, configuration, () -> true);
+    source = new KafkaSettings("videos", block, configuration, () -> true);
     send("c", 0);
     stage(partitions.getFirst().removeFirst());
     apply(new Change.Put(ItemId.of("a"), SCORES, Version.of(1), Fields.of(7L)));

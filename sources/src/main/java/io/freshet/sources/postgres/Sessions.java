@@ -17,16 +17,12 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
-/** Runs one session after another, and owns their connections, so that closing unblocks them. */
-final class Connector implements Running {
-  static final Duration QUERY_PATIENCE = Duration.ofSeconds(30);
+/** The running connector: one session after another. */
+final class Sessions implements Running {
   private static final Duration GUARD_GAP = Duration.ofSeconds(3);
 
   /**
@@ -35,59 +31,22 @@ final class Connector implements Running {
    */
   private static final Pattern IMPASSABLE = Pattern.compile("42704|22...|54...|XX000");
 
-  final PostgresSource source;
-  final Context context;
-  final Activity activity;
-  final Slots slots;
-  final Errands errands;
-
-  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final PostgresSettings source;
+  private final Context context;
+  private final Activity activity;
+  private final Connections connections;
+  private final Slots slots;
   private final BrokenTables broken;
   private final Task task;
-  private volatile boolean closed;
 
-  Connector(PostgresSource source, Context context, Activity activity, Errands errands) {
-    this.errands = errands;
+  Sessions(PostgresSettings source, Context context, Activity activity, Errands errands) {
     this.source = source;
     this.context = context;
     this.activity = activity;
-    slots = new Slots(context, activity.name());
+    connections = new Connections(source, context, activity, errands);
+    slots = connections.slots;
     broken = new BrokenTables(context, activity.name());
     task = Task.heavy("postgres-" + activity.name(), activity, this::run);
-  }
-
-  Connection connect() throws SQLException {
-    return own(source.database.connect(activity.secrets(), QUERY_PATIENCE));
-  }
-
-  Connection connectForReplication() throws SQLException {
-    return own(source.database.connectForReplication(activity.secrets()));
-  }
-
-  /**
-   * Reads the catalog. An epoch that is found to miss changes is given up, even if that is mended.
-   */
-  Catalog catalog(Connection connection) throws SQLException, InterruptedException {
-    Catalog catalog = source.catalog(connection);
-    source.noteTables(catalog.tables());
-    boolean missesAll = catalog.publication().hasGaps();
-    List<Integer> missed = catalog.unlogged();
-    Epoch epoch = missesAll || !missed.isEmpty() ? slots.current() : null;
-    if (epoch != null && (missesAll || missed.stream().anyMatch(epoch::reads))) {
-      slots.update(epoch, now -> missesAll ? now.voided() : now.outdatedIn(missed));
-    }
-    return catalog;
-  }
-
-  /** Ends a session's helpers, and with them its connections. */
-  void stop(List<Running> helpers) {
-    for (Running helper : helpers) {
-      if (helper instanceof Task blocked) {
-        blocked.interrupt();
-      }
-    }
-    abortConnections();
-    helpers.forEach(Running::close);
   }
 
   private void run() throws SQLException, IOException, InterruptedException {
@@ -96,20 +55,20 @@ final class Connector implements Running {
       LeftSlots.noteEarlier(context, activity.name(), earlier);
     }
     closeForUnreadChildren(earlier);
-    while (!closed) {
+    while (!connections.isClosed()) {
       Hurry hurry = new Hurry();
       try {
         Catalog catalog = prepare();
         new IdSpelling(context, activity.name()).requireUnchanged(catalog.tables());
         FoldedFields.record(context.metadata(), activity.name(), catalog.tables());
-        Connection replication = connectForReplication();
+        Connection replication = connections.connectForReplication();
         LeftSlots.note(
             context, activity.name(), Database.column(replication, "IDENTIFY_SYSTEM").getFirst());
         Slots.Opened slot = open(replication, catalog);
         hurry.end();
-        read(new Session(this, catalog, slot), replication);
+        read(new Session(connections, catalog, slot), replication);
       } finally {
-        abortConnections();
+        connections.abortAll();
       }
     }
   }
@@ -148,7 +107,7 @@ final class Connector implements Running {
 
   private void guard(Connection replication, String backend) throws InterruptedException {
     Thread.sleep(GUARD_GAP);
-    try (Connection connection = connect()) {
+    try (Connection connection = connections.connect()) {
       while (!Database.column(connection, "select 1 from pg_stat_activity where pid = ?", backend)
           .isEmpty()) {
         Thread.sleep(GUARD_GAP);
@@ -165,10 +124,10 @@ final class Connector implements Running {
   private void read(Session session, Connection replication)
       throws SQLException, IOException, InterruptedException {
     try {
-      session.run(replication);
+      session.run(replication, new SessionParts(session));
     } catch (SQLException e) {
       if (IMPASSABLE.matcher(String.valueOf(e.getSQLState())).matches()) {
-        try (Connection connection = connect()) {
+        try (Connection connection = connections.connect()) {
           slots.abandon(connection, session.epoch);
         }
       }
@@ -178,10 +137,10 @@ final class Connector implements Running {
 
   /** Publishing a table that lacks a key would break its writers, so the checks come first. */
   private Catalog prepare() throws SQLException, InterruptedException {
-    try (Connection connection = connect()) {
-      Catalog catalog = catalog(connection);
+    try (Connection connection = connections.connect()) {
+      Catalog catalog = connections.catalog(connection);
       if (catalog.publication().unblockWriters()) {
-        catalog = catalog(connection);
+        catalog = connections.catalog(connection);
       }
       if (catalog.stopsAllTables() || broken.leaveSpellingInDoubt(catalog)) {
         throw new InvalidInputException(catalog.complaint());
@@ -191,26 +150,8 @@ final class Connector implements Running {
     }
   }
 
-  private Connection own(Connection connection) throws SQLException {
-    for (Connection earlier : List.copyOf(connections)) {
-      if (earlier.isClosed()) {
-        connections.remove(earlier);
-      }
-    }
-    connections.add(connection);
-    if (closed) {
-      abortConnections();
-    }
-    return connection;
-  }
-
-  private void abortConnections() {
-    connections.forEach(Database::abort);
-  }
-
   @Override
   public void close() {
-    closed = true;
-    stop(List.of(task));
+    connections.close(task);
   }
 }
