@@ -12,7 +12,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.memory.HeapShare;
 import io.freshet.sources.audit.Check;
 import io.freshet.sources.audit.SourceAudits;
-import io.freshet.sources.postgres.LeftSlots;
+import io.freshet.sources.postgres.slot.LeftSlots;
 import io.freshet.sources.resolve.Budget;
 import io.freshet.sources.resolve.Deriver;
 import io.freshet.sources.resolve.Lookup;

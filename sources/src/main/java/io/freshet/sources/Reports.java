@@ -7,7 +7,7 @@ import io.freshet.control.ClusterMap;
 import io.freshet.model.config.Configuration;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.Rpc;
-import io.freshet.sources.postgres.LeftSlots;
+import io.freshet.sources.postgres.slot.LeftSlots;
 import io.freshet.sources.stream.DeadLetters;
 import io.freshet.sources.stream.Source;
 import io.freshet.sources.support.Activity;

@@ -1,5 +1,6 @@
 package io.freshet.testbed;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -54,6 +55,15 @@ class ModuleDirectionTest {
   @Test
   void stagingsPackagesDependOneWay() {
     slices().matching("io.freshet.staging.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void sourcesPackagesDependOneWay() {
+    slices()
+        .matching("io.freshet.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCT.that(resideInAPackage("io.freshet.sources..")));
   }
 
   @Test

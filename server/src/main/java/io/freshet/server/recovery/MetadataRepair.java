@@ -10,7 +10,7 @@ import io.freshet.search.query.RankingChanges;
 import io.freshet.search.query.statistics.WordTables;
 import io.freshet.server.backup.job.JobBoard;
 import io.freshet.server.erasure.Erasure;
-import io.freshet.sources.postgres.LostEpochs;
+import io.freshet.sources.postgres.slot.LostEpochs;
 
 /**
  * Mends the values, other than API keys, for which an old state would be wrong. All others stay as

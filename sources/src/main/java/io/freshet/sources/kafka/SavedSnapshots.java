@@ -2,6 +2,11 @@ package io.freshet.sources.kafka;
 
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.Json;
+import io.freshet.sources.kafka.rows.ChildTables;
+import io.freshet.sources.kafka.rows.HistoryRows;
+import io.freshet.sources.kafka.snapshot.SnapshotLog;
+import io.freshet.sources.kafka.sweep.UnendedSnapshot;
+import io.freshet.sources.kafka.watch.Findings;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
 import java.util.Map;

@@ -12,6 +12,18 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Setting;
 import io.freshet.runtime.UnavailableException;
 import io.freshet.sources.audit.Check;
+import io.freshet.sources.postgres.audit.AuditRate;
+import io.freshet.sources.postgres.audit.ChildCheck;
+import io.freshet.sources.postgres.audit.TableCheck;
+import io.freshet.sources.postgres.catalog.Catalog;
+import io.freshet.sources.postgres.catalog.Table;
+import io.freshet.sources.postgres.query.MarkedRead;
+import io.freshet.sources.postgres.session.PostgresSettings;
+import io.freshet.sources.postgres.session.Session;
+import io.freshet.sources.postgres.slot.Epoch;
+import io.freshet.sources.postgres.slot.Slots;
+import io.freshet.sources.postgres.snapshot.RangeCopy;
+import io.freshet.sources.postgres.spelling.IdSpelling;
 import io.freshet.sources.stream.Letter;
 import io.freshet.sources.stream.Reading;
 import io.freshet.sources.stream.Source;
@@ -149,7 +161,7 @@ public final class PostgresSource implements Source {
 
   /**
    * Only announces the rows that are there. The tombstone forgets a change that it refuses
-   * meanwhile, so their values must be read after the creation, which {@link RowFetcher} does.
+   * meanwhile, so their values must be read after the creation, which {@code RowFetcher} does.
    */
   @Override
   public List<@Nullable Change> recreate(Context context, List<Letter> letters)

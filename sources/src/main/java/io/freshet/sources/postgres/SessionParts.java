@@ -1,5 +1,12 @@
 package io.freshet.sources.postgres;
 
+import io.freshet.sources.postgres.log.LogReader;
+import io.freshet.sources.postgres.log.Scout;
+import io.freshet.sources.postgres.refetch.RowDebts;
+import io.freshet.sources.postgres.session.Session;
+import io.freshet.sources.postgres.slot.Continuity;
+import io.freshet.sources.postgres.snapshot.Snapshot;
+import io.freshet.sources.postgres.wire.LogStream;
 import io.freshet.sources.support.Running;
 import java.io.IOException;
 import java.sql.SQLException;

@@ -4,6 +4,16 @@ import io.freshet.model.Doubt;
 import io.freshet.model.FirstReadGaps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.GroupSpec;
+import io.freshet.sources.postgres.catalog.Catalog;
+import io.freshet.sources.postgres.session.Connections;
+import io.freshet.sources.postgres.session.PostgresSettings;
+import io.freshet.sources.postgres.session.Session;
+import io.freshet.sources.postgres.slot.BrokenTables;
+import io.freshet.sources.postgres.slot.Epoch;
+import io.freshet.sources.postgres.slot.LeftSlots;
+import io.freshet.sources.postgres.slot.Slots;
+import io.freshet.sources.postgres.spelling.FoldedFields;
+import io.freshet.sources.postgres.spelling.IdSpelling;
 import io.freshet.sources.sql.Database;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
@@ -73,7 +83,7 @@ final class Sessions implements Running {
     }
   }
 
-  /** {@link NewItems} reaches only the items that this source brings. */
+  /** {@code NewItems} reaches only the items that this source brings. */
   private void closeForUnreadChildren(@Nullable Epoch earlier) throws InterruptedException {
     int owner = context.configuration().owner();
     boolean ownsItems = source.groups().stream().anyMatch(group -> group.id() == owner);

@@ -16,5 +16,9 @@
  *
  * <p>One thread reads the log, one takes the snapshot, one looks past large transactions, and
  * virtual threads keep watch and read single rows again. Each has its own connection.
+ *
+ * <p>This package starts the parts. Each of them uses only those before it: {@code catalog}, {@code
+ * spelling}, {@code wire}, {@code slot}, {@code query}, {@code session}, {@code refetch}, {@code
+ * log}, {@code snapshot}, {@code audit}. Begin with {@code log.LogReader}.
  */
 package io.freshet.sources.postgres;

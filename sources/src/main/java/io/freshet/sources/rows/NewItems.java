@@ -2,7 +2,7 @@ package io.freshet.sources.rows;
 
 import io.freshet.model.LogEvent;
 import io.freshet.sources.stream.Reading;
-import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Target;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

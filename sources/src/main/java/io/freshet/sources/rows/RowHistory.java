@@ -6,7 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.LogEvent;
 import io.freshet.sources.rows.SecondRows.Suspect;
 import io.freshet.sources.stream.Reading;
-import io.freshet.sources.stream.Target;
+import io.freshet.sources.support.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -9,6 +9,7 @@ import io.freshet.model.ItemId;
 import io.freshet.model.LogEvent;
 import io.freshet.model.Unstated;
 import io.freshet.model.Version;
+import io.freshet.sources.support.Target;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

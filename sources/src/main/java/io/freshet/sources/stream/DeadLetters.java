@@ -16,6 +16,7 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Backoff;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Stored;
+import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.LetterStore;
 import java.time.Duration;

@@ -9,6 +9,7 @@ import io.freshet.model.Row;
 import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -10,6 +10,7 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import io.freshet.staging.Origin;
 import io.freshet.staging.rules.Holds;
 import io.freshet.staging.rules.LogOrder;

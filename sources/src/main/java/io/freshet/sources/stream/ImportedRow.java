@@ -13,6 +13,7 @@ import io.freshet.model.json.Json;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

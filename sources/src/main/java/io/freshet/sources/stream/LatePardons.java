@@ -8,6 +8,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.Row;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import java.util.List;
 import java.util.Map;

@@ -10,6 +10,7 @@ import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
 import io.freshet.model.json.Json;
+import io.freshet.sources.support.Target;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

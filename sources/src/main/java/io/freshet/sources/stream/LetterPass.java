@@ -6,6 +6,7 @@ import io.freshet.model.Change;
 import io.freshet.model.Row;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import io.freshet.staging.Origin;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.freshet.sources.stream;
 
+import io.freshet.sources.support.Target;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,7 @@
 package io.freshet.sources.stream;
 
 import io.freshet.model.Change;
+import io.freshet.sources.support.Target;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.freshet.sources.stream;
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Version;
+import io.freshet.sources.support.Target;
 import org.jspecify.annotations.Nullable;
 
 /**

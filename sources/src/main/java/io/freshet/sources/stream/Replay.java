@@ -20,6 +20,7 @@ import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.rules.EarlyRows;

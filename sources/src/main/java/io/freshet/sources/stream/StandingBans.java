@@ -9,6 +9,7 @@ import io.freshet.model.WriteResult;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.reload.Sweep;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Target;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,6 +2,7 @@ package io.freshet.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.sources.kafka.client.KafkaClients;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

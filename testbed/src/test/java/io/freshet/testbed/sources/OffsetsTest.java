@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.control.Metadata;
 import io.freshet.model.json.Json;
-import io.freshet.sources.kafka.Checkpoint;
-import io.freshet.sources.kafka.CheckpointStore;
+import io.freshet.sources.kafka.position.Checkpoint;
+import io.freshet.sources.kafka.position.CheckpointStore;
 import io.freshet.sources.support.Stored;
 import java.io.IOException;
 import java.nio.ByteBuffer;

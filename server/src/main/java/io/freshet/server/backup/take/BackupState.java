@@ -11,7 +11,7 @@ import io.freshet.server.http.Bodies;
 import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.sources.SourceBackups;
-import io.freshet.sources.postgres.FoldedFields;
+import io.freshet.sources.postgres.spelling.FoldedFields;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.ShardBackups;
 import io.freshet.staging.wire.HashRange;

@@ -19,7 +19,7 @@ import io.freshet.server.routes.Backends;
 import io.freshet.server.security.Grant;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
-import io.freshet.sources.postgres.LeftSlots;
+import io.freshet.sources.postgres.slot.LeftSlots;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Staging;
 import java.time.Duration;
