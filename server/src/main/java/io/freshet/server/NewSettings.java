@@ -40,6 +40,12 @@ final class NewSettings {
                           (field.isObject() ? field.path("type") : field)
                               .asString("")
                               .equals("geo_point"))),
+          new Entry(
+              "type, unless it is postgres or kafka",
+              text ->
+                  text.path("sources")
+                      .valueStream()
+                      .anyMatch(it -> !it.path("type").asString("").matches("postgres|kafka"))),
           ofASource("paths/key_pattern"),
           ofASource("database"), //
           ofASource("exact_ids"),

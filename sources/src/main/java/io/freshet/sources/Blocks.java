@@ -1,10 +1,15 @@
 package io.freshet.sources;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.config.Names;
 import io.freshet.model.config.Setting;
+import io.freshet.sources.connector.Connector;
+import io.freshet.sources.connector.DrivenSource;
 import io.freshet.sources.kafka.KafkaSource;
 import io.freshet.sources.postgres.PostgresSource;
 import io.freshet.sources.resolve.DeriveSettings;
@@ -14,12 +19,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** The blocks of a configuration that this module reads, checked. */
 final class Blocks {
+  /** By type, those on the class path. */
+  private static final Map<String, Connector> CONNECTORS =
+      Maps.uniqueIndex(
+          ServiceLoader.load(Connector.class, Blocks.class.getClassLoader()), Connector::type);
+
+  private static final List<String> TYPES =
+      Stream.concat(Stream.of("postgres", "kafka"), CONNECTORS.keySet().stream()).toList();
+
   final SortedMap<String, Source> sources = new TreeMap<>();
   final Map<Integer, LookupSettings> lookups = new TreeMap<>();
   final Map<Integer, DeriveSettings> derivations = new TreeMap<>();
@@ -60,10 +75,14 @@ final class Blocks {
       if (block.get("on_gap").isGiven()) {
         var _ = block.get("on_gap").oneOf("on_gap", List.of("close", "serve"));
       }
+      String type = block.get("type").oneOf("type", TYPES);
       Source source =
-          block.get("type").oneOf("type", List.of("postgres", "kafka")).equals("postgres")
-              ? new PostgresSource(name, block, configuration, collectionId)
-              : new KafkaSource(name, block, configuration, isSince07);
+          switch (type) {
+            case "postgres" -> new PostgresSource(name, block, configuration, collectionId);
+            case "kafka" -> new KafkaSource(name, block, configuration, isSince07);
+            default ->
+                new DrivenSource(requireNonNull(CONNECTORS.get(type)), name, block, configuration);
+          };
       for (GroupSpec group : source.groups()) {
         Source other = writers.put(group.id(), source);
         if (other != null

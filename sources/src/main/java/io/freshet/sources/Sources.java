@@ -56,6 +56,7 @@ import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Hiding;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -395,8 +396,11 @@ public final class Sources implements AutoCloseable {
                     && cell.marks().lineage().isLogged()
                     && cell.changedAt() <= found.readAfter();
             if (!mayLackPardon
-                && Sweep.keepsHidden(
-                    configuration, requireNonNull(configuration.group(found.group())), row)) {
+                && Hiding.keepsHidden(
+                    configuration,
+                    row,
+                    requireNonNull(configuration.group(found.group())),
+                    context.clock().wallMillis())) {
               hidden.add(found.id());
             }
           }

@@ -142,7 +142,7 @@ final class Differences {
   }
 
   boolean keepsHidden(Row stored) {
-    return Sweep.keepsHidden(configuration, group, stored);
+    return Sweep.keepsHidden(subject.context(), group, stored);
   }
 
   /**

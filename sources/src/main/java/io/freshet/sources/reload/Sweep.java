@@ -215,7 +215,7 @@ public record Sweep(
             cell -> withJudgedFieldsOnly(context.configuration(), cell));
     gone.forEach((id, cell) -> {
       Row row = requireNonNull(rows.get(new Target(id, group.id())));
-      if (evidence.owesTakedown(cell) || keepsHidden(context.configuration(), group, row)) {
+      if (evidence.owesTakedown(cell) || keepsHidden(context, group, row)) {
         takedowns.put(id, cell);
       }
     });
@@ -223,8 +223,8 @@ public record Sweep(
   }
 
   /** Whether the group's value hides the item, by itself or through a link or a derivation. */
-  public static boolean keepsHidden(Configuration configuration, GroupSpec group, Row row) {
-    return Hiding.keepsHidden(configuration, row, group, System.currentTimeMillis());
+  public static boolean keepsHidden(Context context, GroupSpec group, Row row) {
+    return Hiding.keepsHidden(context.configuration(), row, group, context.clock().wallMillis());
   }
 
   public static Cell withJudgedFieldsOnly(Configuration configuration, Cell cell) {

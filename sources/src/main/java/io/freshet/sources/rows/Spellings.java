@@ -10,8 +10,8 @@ import io.freshet.model.Row;
 import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.GroupSpec;
-import io.freshet.sources.reload.Sweep;
 import io.freshet.staging.Staging;
+import io.freshet.staging.rules.Hiding;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
@@ -57,7 +57,8 @@ record Spellings(Configuration configuration, GroupSpec group) {
     Cell cell = written.cell(group.id());
     return cell.version() != null
         && (configuration.hidesEver(group, cell.valueOrEmpty(_ -> Fields.EMPTY))
-            || (!isLinked() && Sweep.keepsHidden(configuration, group, written)));
+            || (!isLinked()
+                && Hiding.keepsHidden(configuration, written, group, System.currentTimeMillis())));
   }
 
   /** Whether the row hides, and some item may be meant that spells its name in another way. */

@@ -53,7 +53,7 @@ public final class DeadLetters {
     this.context = context;
     this.activity = activity;
     source = activity.name();
-    placeholders = new Placeholders(context::isSince07);
+    placeholders = new Placeholders(context.clock(), context::isSince07);
     earlier = new MetadataLetters(context.metadata(), source);
   }
 
@@ -154,7 +154,7 @@ public final class DeadLetters {
 
   private List<Letter> keepPatiently(List<Map.Entry<Event, Rejection>> page)
       throws InterruptedException {
-    Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
+    Backoff backoff = new Backoff(context.clock(), Duration.ofMillis(20), Duration.ofSeconds(1));
     while (true) {
       try {
         return keepIfRoom(lettersFor(page));
@@ -180,7 +180,8 @@ public final class DeadLetters {
       Row row = needsRow(each.getKey(), rejection) ? rows.get(rejection.target()) : null;
       letters.add(
           row == null
-              ? Letter.of(each.getKey(), rejection, rejection.version(), null)
+              ? Letter.of(
+                  each.getKey(), rejection, rejection.version(), null, context.clock().wallMillis())
               : letterFor(each.getKey(), rejection, row));
     }
     return letters;
@@ -237,7 +238,8 @@ public final class DeadLetters {
         event,
         rejection,
         withheld,
-        isNext ? requireNonNullElse(cell.latest(), Version.of(0)) : null);
+        isNext ? requireNonNullElse(cell.latest(), Version.of(0)) : null,
+        context.clock().wallMillis());
   }
 
   /** Gives the stored letters in the same order. */

@@ -62,7 +62,11 @@ public record Letter(
   private static final int MAX_REASON_CHARS = 300;
 
   static Letter of(
-      Event event, Rejection rejection, @Nullable Version withheld, @Nullable Version follows) {
+      Event event,
+      Rejection rejection,
+      @Nullable Version withheld,
+      @Nullable Version follows,
+      long atMillis) {
     Change.Place place = event.inStream();
     return new Letter(
             rejection.kind() == Rejection.Kind.DELETED
@@ -74,7 +78,7 @@ public record Letter(
             Ascii.truncate(rejection.reason(), MAX_REASON_CHARS, "..."),
             Json.MAPPER.writeValueAsString(event.content()),
             true,
-            System.currentTimeMillis(),
+            atMillis,
             place == null ? null : place.stream(),
             place == null ? null : place.epoch(),
             parts(follows))

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.freshet.model.Cell;
 import io.freshet.model.Version;
 import io.freshet.model.json.VersionJson;
+import io.freshet.sources.support.Clock;
 import io.freshet.staging.rules.Holds;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -19,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class Placeholders {
   static final int STAMP = VersionJson.MAX_SOURCE_PARTS;
 
+  private final Clock clock;
   private final BooleanSupplier isSince07;
   private long lastStamp;
 
-  Placeholders(BooleanSupplier isSince07) {
+  Placeholders(Clock clock, BooleanSupplier isSince07) {
+    this.clock = clock;
     this.isSince07 = isSince07;
   }
 
@@ -36,7 +39,7 @@ final class Placeholders {
     Version reached = requireNonNullElse(Version.max(cell.latest(), floor), Version.of(0));
     Version base = requireNonNullElse(contested, reached);
     long now =
-        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
+        ChronoUnit.MICROS.between(Instant.EPOCH, clock.now())
             + (isSince07.getAsBoolean() ? Cell.UNREAD_EVENT : 0);
     lastStamp = Math.max(now, Math.max(lastStamp, reached.part(STAMP)) + 1);
     return Version.of(IntStream.range(0, STAMP).mapToLong(base::part).toArray())

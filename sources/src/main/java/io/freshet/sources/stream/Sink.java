@@ -9,6 +9,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
+import io.freshet.sources.support.Running;
 import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
@@ -48,7 +49,7 @@ public final class Sink implements AutoCloseable {
     final Batch batch = new Batch();
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     final boolean waits;
-    @Nullable Thread thread;
+    @Nullable Running work;
 
     Flight(boolean waits) {
       this.waits = waits;
@@ -65,7 +66,7 @@ public final class Sink implements AutoCloseable {
   private final boolean ordersPardons;
 
   private final Context context;
-  private final Throttling throttling = new Throttling();
+  private final Throttling throttling;
   private final Delivery delivery;
   private final Semaphore room = new Semaphore(ROOM);
   private final List<Flight> flights = new ArrayList<>();
@@ -79,6 +80,7 @@ public final class Sink implements AutoCloseable {
     configuration = context.configuration();
     ordersPardons = origin.isAtomic() && configuration.groups().stream().anyMatch(this::canBan);
     this.context = context;
+    throttling = new Throttling(context.clock());
     delivery = new Delivery(throttling.watch(context), origin, activity);
     open = new Flight(false);
     waiting = new Flight(true);
@@ -188,12 +190,12 @@ public final class Sink implements AutoCloseable {
     GroupSpec group = requireNonNull(configuration.group(change.group()));
     return canBan(group)
         && change instanceof Change.Valued row
-        && !configuration.hidesAt(group, row.fields(), System.currentTimeMillis());
+        && !configuration.hidesAt(group, row.fields(), context.clock().wallMillis());
   }
 
   private boolean hidesItsItem(Change change) {
     return requireNonNull(configuration.group(change.group())).link() == null
-        && Overtaking.isUrgent(configuration, change, System.currentTimeMillis());
+        && Overtaking.isUrgent(configuration, change, context.clock().wallMillis());
   }
 
   private boolean isHidingAnItem() {
@@ -257,7 +259,7 @@ public final class Sink implements AutoCloseable {
     flights.removeIf(other -> other.done.state() == Future.State.SUCCESS);
     List<Flight> earlier = new ArrayList<>(flights);
     flights.add(flight);
-    flight.thread = Thread.startVirtualThread(() -> deliver(flight, earlier));
+    flight.work = context.clock().fork(() -> deliver(flight, earlier));
   }
 
   private LatePardons pardonsIn(Batch batch, List<Flight> earlier) throws InterruptedException {
@@ -320,6 +322,6 @@ public final class Sink implements AutoCloseable {
   /** Gives up the batches in flight. */
   @Override
   public void close() {
-    flights.forEach(flight -> requireNonNull(flight.thread).interrupt());
+    flights.forEach(flight -> requireNonNull(flight.work).close());
   }
 }

@@ -29,7 +29,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** A kind of source with its settings read: one entry under {@code sources}. */
+/**
+ * A kind of source with its settings read: one entry under {@code sources}. To add a kind,
+ * implement the much smaller {@code Connector}, for which {@code DrivenSource} implements this.
+ */
 public interface Source {
   /** The entry's {@code type}. */
   String kind();

@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Makes a dead letter of each takedown that a sweep or a truncation leaves standing, since its
  * source may have meant a pardon. The letter names no item, so it withholds nothing. It lasts only
- * while the takedown stands without its row. The {@code Sweeper}'s thread and the reader's use it.
+ * while the takedown stands without its row. Two threads may use it.
  */
 public final class StandingTakedowns {
   private static final String PREFIX = "standing:";
@@ -155,8 +155,7 @@ public final class StandingTakedowns {
   /** A debt may have kept the sweep from marking the cell. */
   private boolean standsWithoutItsRow(Row row) {
     Cell cell = row.cell(group.id());
-    return (cell.isWithdrawn() || cell.owed() != null)
-        && Sweep.keepsHidden(context.configuration(), group, row);
+    return (cell.isWithdrawn() || cell.owed() != null) && Sweep.keepsHidden(context, group, row);
   }
 
   /** Returns once the letters are durable. */

@@ -1,6 +1,7 @@
 package io.freshet.sources.stream;
 
 import io.freshet.model.Outcome;
+import io.freshet.sources.support.Clock;
 import io.freshet.sources.support.Context;
 import java.time.Duration;
 import java.util.Map;
@@ -18,6 +19,12 @@ final class Throttling {
   /** For each thread whose last write was throttled, since when all its writes have been. */
   private final Map<Thread, Long> sinceNanos = new ConcurrentHashMap<>();
 
+  private final Clock clock;
+
+  Throttling(Clock clock) {
+    this.clock = clock;
+  }
+
   /** The same context, whose writes are noted. */
   Context watch(Context context) {
     return context.with((configuration, origin, changes) -> {
@@ -28,7 +35,7 @@ final class Throttling {
           .whenComplete((results, _) -> {
             if (results != null
                 && results.stream().anyMatch(result -> result.outcome() == Outcome.THROTTLED)) {
-              sinceNanos.putIfAbsent(sender, System.nanoTime());
+              sinceNanos.putIfAbsent(sender, clock.nanoTime());
             } else {
               sinceNanos.remove(sender);
             }
@@ -38,7 +45,7 @@ final class Throttling {
 
   boolean isLasting() {
     sinceNanos.keySet().removeIf(sender -> !sender.isAlive());
-    long now = System.nanoTime();
+    long now = clock.nanoTime();
     return sinceNanos.values().stream().anyMatch(since -> now - since > LASTING.toNanos());
   }
 }

@@ -40,6 +40,7 @@ public final class Activity {
    */
   public record Relay(@Nullable Long ranUntilNanos, String trouble) {}
 
+  private final Clock clock;
   private final String name;
   private final String kind;
   private final Secrets secrets = new Secrets();
@@ -52,10 +53,17 @@ public final class Activity {
   private @Nullable Long currentAsOfNanos;
   private @Nullable Relay relay;
   private String problem = "";
-  private long problemAt = System.nanoTime() - PROBLEM_SHOWN_NANOS;
-  private long loggedAt = System.nanoTime() - LOG_GAP_NANOS;
+  private long problemAt;
+  private long loggedAt;
 
   public Activity(String name, String kind, MeterRegistry meters) {
+    this(name, kind, meters, Clock.SYSTEM);
+  }
+
+  public Activity(String name, String kind, MeterRegistry meters, Clock clock) {
+    this.clock = clock;
+    problemAt = clock.nanoTime() - PROBLEM_SHOWN_NANOS;
+    loggedAt = clock.nanoTime() - LOG_GAP_NANOS;
     this.name = name;
     this.kind = kind;
     Tags tags = Tags.of("source", name, "kind", kind);
@@ -100,7 +108,7 @@ public final class Activity {
   public synchronized void problem(String text) {
     problems.increment();
     problem = shown(text);
-    problemAt = System.nanoTime();
+    problemAt = clock.nanoTime();
     if (problemAt - loggedAt >= LOG_GAP_NANOS) {
       loggedAt = problemAt;
       LOG.warn("{} {}: {}", kind, name, problem);
@@ -108,7 +116,7 @@ public final class Activity {
   }
 
   public synchronized State state() {
-    boolean recent = System.nanoTime() - problemAt < PROBLEM_SHOWN_NANOS;
+    boolean recent = clock.nanoTime() - problemAt < PROBLEM_SHOWN_NANOS;
     if (recent && !state.name().equals("paused")) {
       return new State("retrying", problem);
     }
@@ -117,7 +125,7 @@ public final class Activity {
     }
     if (relay != null
         && (relay.ranUntilNanos() == null
-            || System.nanoTime() - relay.ranUntilNanos() > SourceState.PROMISED.toNanos())) {
+            || clock.nanoTime() - relay.ranUntilNanos() > SourceState.PROMISED.toNanos())) {
       return new State("behind", relay.trouble());
     }
     Duration lag = provenLag();
@@ -141,7 +149,7 @@ public final class Activity {
         && !hasWorkLeft.getAsBoolean();
   }
 
-  /** The same by a proof from after this {@link System#nanoTime}. */
+  /** The same by a proof from after this {@link Clock#nanoTime}. */
   synchronized boolean isCaughtUpSince(long nanos) {
     return isCaughtUp() && currentAsOfNanos != null && currentAsOfNanos - nanos > 0;
   }
@@ -161,7 +169,7 @@ public final class Activity {
   }
 
   /**
-   * The {@link System#nanoTime} as of which staging holds all of the source. There is none while a
+   * The {@link Clock#nanoTime} as of which staging holds all of the source. There is none while a
    * snapshot, a sweep or a question stands between the two, even if live changes flow.
    */
   public synchronized OptionalLong wholeAsOfNanos() {
@@ -198,7 +206,7 @@ public final class Activity {
 
   /** How long ago the source's log ended where staging has now got; null if that is not known. */
   public synchronized @Nullable Duration provenLag() {
-    return currentAsOfNanos == null ? null : Duration.ofNanos(System.nanoTime() - currentAsOfNanos);
+    return currentAsOfNanos == null ? null : Duration.ofNanos(clock.nanoTime() - currentAsOfNanos);
   }
 
   /** Whether TLS failed because no trusted authority had signed the server's certificate. */

@@ -2,15 +2,20 @@ package io.freshet.sources.support;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 
 /** Pauses that double up to a limit, with jitter. One thread uses it at a time. */
 public final class Backoff {
+  private final Clock clock;
   private final long firstNanos;
   private final long longestNanos;
   private long nextNanos;
 
   public Backoff(Duration first, Duration longest) {
+    this(Clock.SYSTEM, first, longest);
+  }
+
+  public Backoff(Clock clock, Duration first, Duration longest) {
+    this.clock = clock;
     firstNanos = first.toNanos();
     longestNanos = longest.toNanos();
     nextNanos = firstNanos;
@@ -22,7 +27,7 @@ public final class Backoff {
   }
 
   public void sleep() throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(jitter(nextNanos));
+    clock.sleepAbout(Duration.ofNanos(nextNanos));
     nextNanos = Math.min(2 * nextNanos, longestNanos);
   }
 

@@ -25,20 +25,20 @@ public record CatchingUp(Context context) {
     }
     for (String source : owners) {
       while (!askedOf(source).isEmpty()) {
-        Thread.sleep(IDLE);
+        context.clock().sleep(IDLE);
       }
     }
   }
 
   /** Runs beside a connector. */
   public void answer(Activity connector) throws InterruptedException {
-    for (; ; Thread.sleep(IDLE)) {
+    for (; ; context.clock().sleep(IDLE)) {
       try {
         List<Gap> asked = askedOf(connector.name());
-        long since = System.nanoTime();
+        long since = context.clock().nanoTime();
         for (Gap gap : asked) {
           while (!connector.isCaughtUpSince(since)) {
-            Thread.sleep(BUSY);
+            context.clock().sleep(BUSY);
           }
           context.awaitSearchable(gap.group());
           context.gaps().end(Proof.WHOLE_READ, gap.group(), asked);

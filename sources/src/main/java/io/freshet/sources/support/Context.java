@@ -53,7 +53,32 @@ public record Context(
     Writer writer,
     WakeUps wakeUps,
     Supplier<Path> scratch,
-    IntSupplier level) {
+    IntSupplier level,
+    Clock clock) {
+
+  /** On the system's clock. */
+  public Context(
+      Configuration configuration,
+      String clusterId,
+      IntSupplier shardCount,
+      Staging staging,
+      Metadata metadata,
+      Writer writer,
+      WakeUps wakeUps,
+      Supplier<Path> scratch,
+      IntSupplier level) {
+    this(
+        configuration,
+        clusterId,
+        shardCount,
+        staging,
+        metadata,
+        writer,
+        wakeUps,
+        scratch,
+        level,
+        Clock.SYSTEM);
+  }
 
   /** Writes as {@link Staging#write} does. */
   public interface Writer {
@@ -90,7 +115,7 @@ public record Context(
   }
 
   public SourceGaps gaps() {
-    return new SourceGaps(metadata);
+    return new SourceGaps(metadata, clock);
   }
 
   /** Those of a source's gaps that count under this configuration. */
@@ -100,7 +125,16 @@ public record Context(
 
   public Context with(Writer other) {
     return new Context(
-        configuration, clusterId, shardCount, staging, metadata, other, wakeUps, scratch, level);
+        configuration,
+        clusterId,
+        shardCount,
+        staging,
+        metadata,
+        other,
+        wakeUps,
+        scratch,
+        level,
+        clock);
   }
 
   /** The context in which a group's ids are the keys of its children's own rows. */
@@ -114,7 +148,8 @@ public record Context(
         writer,
         wakeUps,
         scratch,
-        level);
+        level,
+        clock);
   }
 
   /** Whether the formats and defaults of release 0.6.0 are in force. */
@@ -167,7 +202,7 @@ public record Context(
         token = token.merge(Fence.of(Parents.SPREAD_TOKEN + head.getKey(), head.getValue()));
       }
     }
-    Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+    Backoff backoff = new Backoff(clock, Duration.ofMillis(10), Duration.ofMillis(200));
     for (Map.Entry<Integer, Long> head :
         Task.await(staging.settle(token, Duration.ofMinutes(10))).sequences().entrySet()) {
       while (Task.await(staging.status(head.getKey())).released() < head.getValue()) {
@@ -226,7 +261,7 @@ public record Context(
       throws InterruptedException {
     WriteResult[] results = new WriteResult[changes.size()];
     int[] open = IntStream.range(0, changes.size()).toArray();
-    Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(200));
+    Backoff backoff = new Backoff(clock, Duration.ofMillis(5), Duration.ofMillis(200));
     while (open.length > 0) {
       List<? extends Change> sent = Arrays.stream(open).mapToObj(changes::get).toList();
       List<WriteResult> answers = write(origin, sent);
@@ -254,6 +289,6 @@ public record Context(
 
   /** Whether this value of the group hides its item now. */
   public boolean hides(GroupSpec group, Fields value) {
-    return configuration().hidesAt(group, value, System.currentTimeMillis());
+    return configuration().hidesAt(group, value, clock.wallMillis());
   }
 }

@@ -116,7 +116,7 @@ public record FirstReads(Context context) {
 
   /** Returns once new items may be staged, and says meanwhile what they wait for. */
   public void await(Consumer<String> status) throws InterruptedException {
-    Backoff backoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(200));
+    Backoff backoff = new Backoff(context.clock(), Duration.ofMillis(10), Duration.ofMillis(200));
     for (String awaited = awaited(); awaited != null; awaited = awaited()) {
       status.accept(awaited);
       backoff.sleep();

@@ -27,8 +27,14 @@ public final class SourceGaps {
   private static final int MAX_REASON_CHARS = 500;
 
   private final Metadata metadata;
+  private final Clock clock;
 
   public SourceGaps(Metadata metadata) {
+    this(metadata, Clock.SYSTEM);
+  }
+
+  SourceGaps(Metadata metadata, Clock clock) {
+    this.clock = clock;
     this.metadata = metadata;
   }
 
@@ -41,7 +47,7 @@ public final class SourceGaps {
    */
   public void open(Doubt kind, String source, int group, String detail, String reason)
       throws InterruptedException {
-    add(Gap.of(kind, source, group, detail, shortened(reason)));
+    add(Gap.of(kind, source, group, detail, shortened(reason)).datedAt(clock.wallMillis()));
   }
 
   /**
@@ -53,7 +59,7 @@ public final class SourceGaps {
       Stored<Long> named =
           new Stored<>(metadata, "sources/named/" + source + "/" + gap.cause(), Long.class);
       if (!Objects.equals(named.get(), gap.openedAtMillis())) {
-        Thread.sleep(SourceState.PROMISED.plusMillis(250));
+        clock.sleep(SourceState.PROMISED.plusMillis(250));
         named.update(_ -> gap.openedAtMillis());
       }
     }
@@ -72,7 +78,7 @@ public final class SourceGaps {
 
   /** Stores the gaps with which the cluster was founded, unless another node has done so. */
   public void beginWith(List<Gap> first) throws InterruptedException {
-    long now = System.currentTimeMillis();
+    long now = clock.wallMillis();
     List<Gap> dated = first.stream().map(gap -> gap.datedAt(now)).toList();
     var _ = Task.await(metadata.compareAndSet(Metadata.GAPS, 0, Gap.encode(dated)));
   }

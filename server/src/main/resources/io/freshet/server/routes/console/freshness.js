@@ -26,6 +26,8 @@ const figure = ({ partial }, value, text) => (value === Infinity ? "unknown" : !
 
 export const counted = (status, value, noun) => (status.partial && value === 0 ? `${noun}: unknown` : `${figure(status, value, count)} ${noun}`);
 
+const isConnector = ({ kind }) => kind !== "lookup" && kind !== "derive";
+
 const sourcesUnknown = (status) => !status.cluster || status.problems.includes("the state of the sources cannot be read");
 
 const delay = (bound, ms) => judged(ms, PROMISED_MS, figure(bound, ms, duration));
@@ -52,7 +54,7 @@ function sourceLink(name) {
 }
 
 export function groups(status, { slots }) {
-  const resolvers = new Set(status.sources.filter(({ kind }) => kind === "lookup" || kind === "derive").map(({ name }) => name));
+  const resolvers = new Set(status.sources.filter((source) => !isConnector(source)).map(({ name }) => name));
   const rows = Object.entries(status.groups).map(([name, group]) => {
     const now = Math.max(group.behind_ms ?? Infinity, group.owed_ms);
     const own = (delaysByGroup) => (Object.hasOwn(delaysByGroup, name) ? delaysByGroup[name] : undefined);
@@ -70,15 +72,14 @@ export function sources(status, rates, { slots, point, chosenAt, when }) {
     return card("Sources", "", styled("bad", "Their state is unknown."));
   }
   const rows = status.sources.map((source, index) => {
-    const isConnector = source.kind !== "lookup" && source.kind !== "derive";
-    const now = isConnector ? (source.lag_ms ?? Infinity) : (status.groups[source.name]?.owed_ms ?? 0);
+    const now = isConnector(source) ? (source.lag_ms ?? Infinity) : (status.groups[source.name]?.owed_ms ?? 0);
     const own = (byName) => (Object.hasOwn(byName, source.name) ? byName[source.name] : undefined);
-    const { chart, worst, cell } = past(slots, (each) => (isConnector ? own(each.source_lag_ms) : (own(each.owed_ms) ?? 0)), now);
+    const { chart, worst, cell } = past(slots, (each) => (isConnector(source) ? own(each.source_lag_ms) : (own(each.owed_ms) ?? 0)), now);
     const then = chosenAt && point && own(point.troubles);
     return { now, worst, cells: [
       source.name,
       source.kind,
-      isConnector || source.state !== "running" ? source.node : styled("quiet", "several"),
+      isConnector(source) || source.state !== "running" ? source.node : styled("quiet", "several"),
       chart,
       delay({}, now),
       cell,
@@ -100,11 +101,11 @@ export function stages(status, rates) {
   const backlog = sum(status.shards.map((shard) => shard.head - shard.cut || 0));
   const owed = sum(Object.values(status.groups).map((group) => group.owed));
   const ofShards = (read) => (status.shards.every((shard) => !shard.leader) ? "unknown" : rates.of((at) => at.shards.map(read)));
-  const ofKinds = (...kinds) => sourcesUnknown(status) ? "unknown" : rates.of((at) => at.sources.map((source) => (kinds.includes(source.kind) ? source.changes : 0)));
+  const ofSources = (test) => sourcesUnknown(status) ? "unknown" : rates.of((at) => at.sources.map((source) => (test(source) ? source.changes : 0)));
   return card("Stages", "of changes, now", table(["Stage", "Changes", "Held back"], [
     ["HTTP, this gateway", rates.of((at) => Object.values(at.node.outcomes)), `${outcome("throttled")} throttled, ${outcome("unavailable")} unavailable`],
-    ["Connectors", ofKinds("postgres", "kafka"), deadLetters(status)],
-    ["Lookups, derivations", ofKinds("lookup", "derive"), counted(status, owed, "owed")],
+    ["Connectors", ofSources(isConnector), deadLetters(status)],
+    ["Lookups, derivations", ofSources((source) => !isConnector(source)), counted(status, owed, "owed")],
     ["Staged", ofShards((shard) => shard.head), counted(status, backlog, "waiting for search")],
     ["Made searchable", ofShards((shard) => shard.cut), ""],
   ]));

@@ -140,8 +140,7 @@ public record StoredPaddedIds(Context context, String source, int group) {
   private boolean isTakenDown(Row row) {
     Configuration configuration = context.configuration();
     return configuration.groups().stream()
-        .anyMatch(
-            each -> Sweep.mayHide(context, each) && Sweep.keepsHidden(configuration, each, row));
+        .anyMatch(each -> Sweep.mayHide(context, each) && Sweep.keepsHidden(context, each, row));
   }
 
   private List<Gap> openGaps() throws InterruptedException {

@@ -197,7 +197,7 @@ public record EarlyReleases(
   }
 
   private boolean hides(Table table, Row row) {
-    return Sweep.keepsHidden(context.configuration(), table.group(), row)
+    return Sweep.keepsHidden(context, table.group(), row)
         || (table.mapping().isJudged() && row.cell(table.group().id()).owed() != null);
   }
 
