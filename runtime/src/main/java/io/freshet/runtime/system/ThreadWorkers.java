@@ -9,8 +9,12 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +32,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService prompt = Executors.newCachedThreadPool(brisk(threads("prompt")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
   private final ExecutorService queries =
-      Executors.newFixedThreadPool(
-          (SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores, threads("query"));
+      queryPool((SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores);
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -126,6 +129,22 @@ final class ThreadWorkers implements Workers, AutoCloseable {
           var _ = ThreadPriority.BRISK.take();
           work.run();
         });
+  }
+
+  /**
+   * It wakes the thread that worked last, whose stack and arrays are still in the cache. Most of
+   * its threads are needed only while others wait for the disk.
+   */
+  private static ExecutorService queryPool(int threads) {
+    AtomicInteger made = new AtomicInteger();
+    ForkJoinPool.ForkJoinWorkerThreadFactory factory =
+        pool -> {
+          ForkJoinWorkerThread thread = new ForkJoinWorkerThread(null, pool, true) {};
+          thread.setName("freshet-query-" + made.incrementAndGet());
+          return thread;
+        };
+    return new ForkJoinPool(
+        threads, factory, null, true, 0, threads, 1, _ -> true, 1, TimeUnit.DAYS);
   }
 
   private static ThreadFactory threads(String kind) {

@@ -5,6 +5,7 @@ import io.freshet.search.index.column.Snapshot;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A condition on an item that depends only on some columns. Equal ones accept the same items. */
 sealed interface ColumnTest {
@@ -65,6 +66,17 @@ sealed interface ColumnTest {
   }
 
   record AnyBit(Column masks, long bits) implements ColumnTest {
+    /** Most have one bit, and those would share a few slots of a table. */
+    @Override
+    public int hashCode() {
+      return masks.hashCode() + 31 * Long.numberOfTrailingZeros(bits) + Long.hashCode(bits);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof AnyBit that && masks.equals(that.masks) && bits == that.bits;
+    }
+
     @Override
     public List<Column> columns() {
       return List.of(masks);

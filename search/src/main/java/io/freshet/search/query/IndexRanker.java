@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Iterables;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.IndexView;
 import io.freshet.search.index.SearchView;
@@ -34,6 +35,21 @@ public final class IndexRanker implements Ranker {
       Deadline deadline,
       QueryReply.Builder reply)
       throws IOException {
+    boolean areAsHeld = !search.getIncludeHidden() && !Iterables.any(asked, ShardCut::hasLastHash);
+    SortedMap<Integer, IndexView> own = areAsHeld ? views : asAsked(search, asked, views);
+    try {
+      answer(search, own, deadline, reply);
+    } catch (InternalError fault) {
+      // A read of a mapped file has failed. Only the shards in which it fails again are given up.
+      for (Map.Entry<Integer, IndexView> shard : own.entrySet()) {
+        reportIfUnreadable(search, shard.getKey(), shard.getValue(), deadline);
+      }
+      throw new IOException("a file of the index cannot be read", fault);
+    }
+  }
+
+  private static SortedMap<Integer, IndexView> asAsked(
+      Search search, List<ShardCut> asked, SortedMap<Integer, IndexView> views) {
     SortedMap<Integer, IndexView> own = new TreeMap<>(views);
     if (search.getIncludeHidden()) {
       own.replaceAll((_, view) -> ((SearchView) view).withHidden());
@@ -44,15 +60,7 @@ public final class IndexRanker implements Ranker {
             cut.getShard(), (_, view) -> ((SearchView) view).upTo(cut.getLastHash()));
       }
     }
-    try {
-      answer(search, own, deadline, reply);
-    } catch (InternalError fault) {
-      // A read of a mapped file has failed. Only the shards in which it fails again are given up.
-      for (Map.Entry<Integer, IndexView> shard : own.entrySet()) {
-        reportIfUnreadable(search, shard.getKey(), shard.getValue(), deadline);
-      }
-      throw new IOException("a file of the index cannot be read", fault);
-    }
+    return own;
   }
 
   private void answer(

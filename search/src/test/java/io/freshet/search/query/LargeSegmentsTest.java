@@ -155,10 +155,11 @@ class LargeSegmentsTest {
       String boost =
           List.of(
                   "'boost':{}",
+                  "'sort':['counts.views:desc']",
                   "'boost':{'counts.quality':{'weight':1,'max':1}}",
                   "'boost':{'counts.quality':{'weight':10,'min':0.99,'max':1}}",
                   "'boost_when':[{'filter':{'counts.quality':{'lte':0.1}},'factor':3}]")
-              .get(random.nextInt(4));
+              .get(random.nextInt(5));
       String q =
           Stream.generate(() -> WORDS.get((int) Math.pow(WORDS.size(), random.nextDouble()) - 1))
               .limit(1 + number % 3)

@@ -77,20 +77,24 @@ public final class PostingBatch {
     size = kept;
   }
 
-  /** Keeps the docs that a term has, if that term has a bit for each doc; and otherwise all. */
-  public void keepIfCheap(Postings term) {
-    if (term instanceof BitPostings docs) {
-      int kept = 0;
-      for (int first = 0; first < size; first += Long.SIZE) {
-        long own = 0;
-        for (int i = Math.min(size, first + Long.SIZE) - 1; i >= first; i--) {
-          int doc = entries[i] >>> CODE_BITS;
-          own = (own << 1) | ((docs.word(doc) >>> doc) & 1);
-        }
-        kept = closeUp(first, own, kept);
+  /** Whether a term has a bit for each doc. */
+  public static boolean canKeep(Postings term) {
+    return term instanceof BitPostings;
+  }
+
+  /** Only for a term that it {@link #canKeep}. */
+  public void keep(Postings term) {
+    BitPostings docs = (BitPostings) term;
+    int kept = 0;
+    for (int first = 0; first < size; first += Long.SIZE) {
+      long own = 0;
+      for (int i = Math.min(size, first + Long.SIZE) - 1; i >= first; i--) {
+        int doc = entries[i] >>> CODE_BITS;
+        own = (own << 1) | ((docs.word(doc) >>> doc) & 1);
       }
-      size = kept;
+      kept = closeUp(first, own, kept);
     }
+    size = kept;
   }
 
   private int closeUp(int first, long chosen, int to) {

@@ -75,7 +75,7 @@ final class Candidates {
 
   /** Leaves none waiting. */
   void passOn() {
-    if (size > 2 * first && boosts.vary()) {
+    if (size > 2 * first) {
       FloatHeap best = new FloatHeap(first);
       float least = 0;
       for (int i = 0; i < size; i++) {

@@ -119,8 +119,8 @@ final class Conjunction {
    */
   int match(PostingBatch batch, int lead, int form, Batch room) {
     for (int clause = 0; clause < found.length && batch.size() > 0; clause++) {
-      if (clause != lead && forms(clause).length == 1) {
-        batch.keepIfCheap(forms(clause)[0].docs);
+      if (clause != lead && isCheap(clause)) {
+        batch.keep(forms(clause)[0].docs);
       }
     }
     int count = batch.size();
@@ -129,9 +129,14 @@ final class Conjunction {
       count = other == form ? count : dropBetter(forms(lead)[other], other < form, count, room);
     }
     for (int clause = 0; clause < found.length && count > 0; clause++) {
-      count = clause == lead ? count : keepAndAdd(forms(clause), count, room);
+      boolean isSettled = clause == lead || (!query.isScored && isCheap(clause));
+      count = isSettled ? count : keepAndAdd(forms(clause), count, room);
     }
     return count;
+  }
+
+  private boolean isCheap(int clause) {
+    return forms(clause).length == 1 && PostingBatch.canKeep(forms(clause)[0].docs);
   }
 
   private static int dropBetter(Word other, boolean winsTies, int count, Batch room) {

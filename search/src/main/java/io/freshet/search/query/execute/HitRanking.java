@@ -164,6 +164,11 @@ final class HitRanking {
           segment -> new TreeCollector(segment, tree.in(segment), boosts, top, shards.deadline()));
       return top;
     }
+    PlainMatches few = isPlain() ? PlainMatches.ifFew(shards, words, conditions.unpinned()) : null;
+    if (few != null) {
+      few.giveTo(segment -> collector(segment, top));
+      return top;
+    }
     if (search.getSortCount() > 0 && !SortCollector.isPlain(search.getSort(0))) {
       matcher.search(shards.segments(), segment -> collector(segment, top));
       return top;

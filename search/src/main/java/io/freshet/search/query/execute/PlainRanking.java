@@ -57,42 +57,49 @@ final class PlainRanking {
     this.lead = lead;
   }
 
+  /** What is left of a segment for a {@link Matcher}. */
+  enum Left {
+    NOTHING,
+    ALL_BUT_WHOLE_FIELDS,
+    ALL
+  }
+
   /**
-   * Adds the segment's passes. False if it is no case for this class, and nothing has been ranked.
+   * Adds the passes over a segment that are a case for this class.
    *
    * @param allowed all of the search's conditions but its words
    */
-  static boolean addPasses(
+  static Left addPasses(
       Shared search, Segment segment, Matcher allowed, List<WordRanking.Pass> passes)
       throws IOException {
     if (!search.words.fields.searchesAll(segment.view().textFields())) {
-      return false;
+      return Left.ALL;
     }
     Conjunction words = new Conjunction(search.words, segment);
     if (words.size(0) == 0) {
-      return true;
+      return Left.NOTHING;
     }
     BitFilter filter =
         BitFilter.of(allowed.matches(segment), segment.maxDoc(), search.words.deadline);
     if (filter == null) {
-      return false;
+      return Left.ALL;
     }
     int lead = filter.costOf(words.size(0)) <= FEW_POSTINGS ? 0 : words.shortestClause();
     Conjunction.Word[] forms = words.forms(lead);
     double cost = filter.costOf(words.size(lead));
     boolean isLone = words.clauses() == 1 && forms.length == 1;
-    if (forms.length > 0 && cost > mostPostings(forms[0].docs()) && !isLone) {
-      return false;
-    }
     PlainRanking ranking = new PlainRanking(search, segment, filter, words, lead);
-    if (cost > FEW_POSTINGS && words.clauses() > 1) {
+    if (cost > FEW_POSTINGS && !isLone) {
       // They may set a bar that no other doc reaches.
       ranking.rankWholeFields();
+      if (cost > mostPostings(forms[0].docs())) {
+        return Left.ALL_BUT_WHOLE_FIELDS;
+      }
     }
     for (int form = 0; form < forms.length; form++) {
       passes.add(ranking.new Walk(form, isLone));
     }
-    return true;
+    return Left.NOTHING;
   }
 
   private static int mostPostings(Postings word) {

@@ -77,6 +77,7 @@ final class WordQuery {
   final int least;
 
   final Overlap overlap;
+  final boolean isScored;
 
   /** Whether the cache can say where the searched fields lie in every doc. */
   final boolean spansFit;
@@ -169,7 +170,8 @@ final class WordQuery {
             : null;
     wholeFields = whole == null ? null : new WholeFields(whole.terms);
     plainClauses = findPlainClauses();
-    touchTerms(shards.segments(), statistics.getRaritiesCount() > 0);
+    isScored = statistics.getRaritiesCount() > 0;
+    touchTerms(shards.segments());
   }
 
   private List<List<Form>> findPlainClauses() {
@@ -194,7 +196,7 @@ final class WordQuery {
   }
 
   /** Each segment would otherwise wait for one cache miss after another. */
-  private void touchTerms(List<Segment> segments, boolean isScored) {
+  private void touchTerms(List<Segment> segments) {
     List<Term> terms = new ArrayList<>();
     boolean isLazy = isScored && !plainClauses.isEmpty();
     for (List<Form> forms : isLazy ? plainClauses : wanted) {
@@ -209,7 +211,8 @@ final class WordQuery {
     }
     long sum = 0;
     for (int reads = 1;
-        reads <= Dictionary.READS_TO_DOCS - (isLazy ? 1 : 0) && terms.size() <= MOST_TOUCHED;
+        reads <= Dictionary.READS_TO_DOCS - (plainClauses.isEmpty() ? 0 : 1)
+            && terms.size() <= MOST_TOUCHED;
         reads++) {
       for (Segment segment : segments) {
         Dictionary dictionary = segment.contents().dictionary();

@@ -5,6 +5,7 @@ import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import io.freshet.search.index.terms.ListPostings;
+import io.freshet.search.query.execute.PlainRanking.Left;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,8 +103,12 @@ final class WordRanking {
     List<Pass> passes = new ArrayList<>(segments.size());
     List<Segment> others = new ArrayList<>();
     for (Segment segment : segments) {
-      if (allowed == null || !PlainRanking.addPasses(shared, segment, allowed, passes)) {
+      Left left =
+          allowed == null ? Left.ALL : PlainRanking.addPasses(shared, segment, allowed, passes);
+      if (left != Left.NOTHING) {
         others.add(segment);
+      }
+      if (left == Left.ALL) {
         rankWholeFields(segment, words.in(segment));
       }
     }
