@@ -59,8 +59,10 @@ public final class CollectionServices {
     Assemblers.start(env, view, control.cuts());
     rebuilds = new Rebuilds(env, view, control.admin(), staging, this::moveCut);
     new Auditor(env, view, staging, search);
-    waits = new QueryServer(env, search, ranker).waits();
+    QueryServer server = new QueryServer(env, search, ranker);
+    waits = server.waits();
     queries = new QueryCoordinator(env, view, control.cuts(), control.metadata(), staging::settle);
+    queries.sharesCoresWith(server);
     queries
         .rankings()
         .settleBy(present ->

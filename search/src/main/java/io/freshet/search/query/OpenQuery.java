@@ -92,9 +92,16 @@ final class OpenQuery<T> {
     read = () -> cuts.inBatch(nodes);
   }
 
-  /** As {@link #batch}, in this hub's next turn. A further attempt does not wait for a turn. */
+  /**
+   * As {@link #batch}, in this hub's next turn. Among a few hubs, a further attempt does not wait
+   * for a turn.
+   */
   void batchInTurn(Timetable timetable, double nodes) {
-    read = () -> failedAttempts == 0 ? cuts.inTurn(timetable, nodes) : cuts.inBatch(nodes);
+    read =
+        () ->
+            failedAttempts == 0 || timetable.isOneOfMany()
+                ? cuts.inTurn(timetable, nodes)
+                : cuts.inBatch(nodes);
   }
 
   /** Makes it wait until the cut has a time, also without a schedule. */
@@ -141,11 +148,6 @@ final class OpenQuery<T> {
    */
   int microsUntilAttempt() {
     return (int) TimeUnit.NANOSECONDS.toMicros(nanosUntilAttempt);
-  }
-
-  /** For calls that go on with what a hub has done at its own cut. */
-  Attempt attemptAt(ClusterMap map, Cut cut) {
-    return new Attempt(map, cut, deadlineNanos, failedAttempts, calls);
   }
 
   Duration remaining() {

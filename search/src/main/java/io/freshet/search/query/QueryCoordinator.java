@@ -50,6 +50,7 @@ import io.freshet.search.query.wire.FetchedItem;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.HubTimes;
+import io.freshet.search.query.wire.Load;
 import io.freshet.search.query.wire.Page;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardItem;
@@ -107,8 +108,8 @@ public final class QueryCoordinator {
   private final SearchAdmission hubAdmission;
 
   private final Hub hub;
-  private final OwnFetches ownFetches;
   private final AtomicInteger open = new AtomicInteger();
+  private Supplier<Load> ownLoad = Load::getDefaultInstance;
   private long stuckUntilNanos;
 
   /**
@@ -152,7 +153,6 @@ public final class QueryCoordinator {
     this.rankings = new RankingChanges(environment, cluster, metadata);
     this.means =
         new SearchRun.Means(replicas, leases, times, new LongReranks(environment), rankings);
-    this.ownFetches = new OwnFetches(environment, replicas, times);
     this.longPages = new LongPages(loop, environment.workers().cores());
     this.statistics = new WordTables(environment, metadata, replicas);
     this.wordErasure = new WordErasure(environment, cluster, metadata, statistics);
@@ -165,22 +165,25 @@ public final class QueryCoordinator {
     this.hub = new Hub(environment, this::useHubs, call -> times.time(Step.HUB, call));
     this.batches = new SearchBatches(replicas, leases, reads, hub.timetable());
     environment.rpc().serve(Hub.SEARCH, (_, search) -> receive(search));
-    QueryRelay.serve(environment, cluster, replicas);
+    QueryRelay.serve(environment, cluster, replicas, () -> ownLoad.get());
     loop.repeat(Duration.ofSeconds(1), this::keepInTouch);
+  }
+
+  /** This node is then passed over as a hub and as a relay while its shard needs all its time. */
+  public void sharesCoresWith(QueryServer server) {
+    ownLoad = server::load;
   }
 
   private void keepInTouch() {
     ClusterMap map = cluster.map();
-    if (map == null
-        || map.configuration() == null
-        || !map.isReady(self)
-        || !replicas.isWide(map)
-        || !Hubs.isGateway(map, self)) {
+    if (map == null || map.configuration() == null || !map.isReady(self) || !replicas.isWide(map)) {
       return;
     }
-    ownFetches.keepInTouch(map);
-    if (Hubs.areMany(map)) {
+    if (Hubs.isGateway(map, self)) {
       hub.keepInTouch(map);
+    }
+    if (Hubs.areMany(map)) {
+      replicas.keepInTouch(map);
     }
   }
 
@@ -447,7 +450,7 @@ public final class QueryCoordinator {
       return completedFuture(true);
     }
     query.handOver();
-    return handOver(request, kind, query, memory, ownFetches.suit(request, map))
+    return handOver(request, kind, query)
         .thenCompose(page -> {
           if (page.isEmpty()) {
             query.runAsOwnHub(hubAdmission.admit(kind));
@@ -459,36 +462,19 @@ public final class QueryCoordinator {
         });
   }
 
-  /**
-   * The whole page; empty if this gateway must run the search.
-   *
-   * @param fetchesHere whether the hub only ranks. If the fetch fails, a hub does it all again
-   */
+  /** A hub's page; empty if this gateway must run the search. */
   private CompletableFuture<Optional<Page>> handOver(
-      SearchRequest request,
-      int kind,
-      OpenQuery<Answer> query,
-      Reservation memory,
-      boolean fetchesHere) {
-    ClusterMap map = requireNonNull(cluster.map());
-    HandedSearch search = HandedSearches.write(request, kind, query.remaining());
+      SearchRequest request, int kind, OpenQuery<Answer> query) {
     CompletableFuture<Optional<Page>> offer =
-        hub.offer(map, fetchesHere ? search.toBuilder().clearFetch().build() : search);
+        hub.offer(
+            requireNonNull(cluster.map()), HandedSearches.write(request, kind, query.remaining()));
     query.result().whenCompleteAsync((_, _) -> offer.cancel(false), loop);
-    return offer.thenCompose(page -> {
+    return offer.thenApply(page -> {
       if (page.isPresent() && page.get().getDeclined() == Page.Declined.BUSY) {
         query.turnDown();
         throw SearchAdmission.overloaded();
       }
-      if (page.isEmpty() || !fetchesHere) {
-        return completedFuture(page);
-      }
-      return ownFetches
-          .complete(page.get(), request, map, query, memory)
-          .thenCompose(whole ->
-              whole.isPresent() || query.result().isDone()
-                  ? completedFuture(whole)
-                  : handOver(request, kind, query, memory, false));
+      return page;
     });
   }
 
@@ -503,10 +489,10 @@ public final class QueryCoordinator {
       return runAsHub(handed);
     }
     int width = replicas.width(map);
-    HubTimes times = timetable.times(CutReader.periodNanos(width));
+    HubTimes times = timetable.times(CutReader.periodNanos(width), ownLoad.get());
     long wait = cuts.nanosUntilTurn(timetable, width);
     CompletableFuture<Page> page =
-        handed.getMayMiss() && wait > Timetable.LONGEST_WAIT.toNanos()
+        handed.getMayMiss() && (times.getIsBehind() || wait > Timetable.LONGEST_WAIT.toNanos())
             ? completedFuture(HandedSearches.declined(Page.Declined.MISSED))
             : runAsHub(handed);
     return Futures.cancelling(
@@ -565,12 +551,11 @@ public final class QueryCoordinator {
             STUCK_AFTER,
             () -> {
               // Waiting for a turn is no sign of trouble, unless those that have one are stuck.
-              if (query.isStuck() && query.beganOver(STUCK_AFTER.dividedBy(2))) {
+              boolean isStuck = query.isStuck() || statistics.isAwaited();
+              if (isStuck && query.beganOver(STUCK_AFTER.dividedBy(2))) {
                 stuckUntilNanos = loop.nanoTime() + STUCK_AFTER.toNanos();
               }
-              if (query.isStuck()
-                  && loop.nanoTime() - stuckUntilNanos < 0
-                  && !handed.getPersist()) {
+              if (isStuck && loop.nanoTime() - stuckUntilNanos < 0 && !handed.getPersist()) {
                 page.complete(HandedSearches.declined(Page.Declined.STUCK));
               }
             });

@@ -18,6 +18,7 @@ import io.freshet.search.query.route.OpenCalls;
 import io.freshet.search.query.route.ReplicaChooser;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.FetchBatch;
+import io.freshet.search.query.wire.Load;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.RelayedReplies;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The middle level of a search over many nodes. It asks the replicas of some shards on a gateway's
@@ -42,15 +44,22 @@ final class QueryRelay {
   private final Loop loop;
   private final ClusterView cluster;
   private final ReplicaChooser replicas;
+  private final Supplier<Load> ownLoad;
 
-  private QueryRelay(Loop loop, ClusterView cluster, ReplicaChooser replicas) {
+  private QueryRelay(
+      Loop loop, ClusterView cluster, ReplicaChooser replicas, Supplier<Load> ownLoad) {
+    this.ownLoad = ownLoad;
     this.loop = loop;
     this.cluster = cluster;
     this.replicas = replicas;
   }
 
-  static void serve(Environment environment, ClusterView cluster, ReplicaChooser replicas) {
-    QueryRelay relay = new QueryRelay(environment.loop(), cluster, replicas);
+  static void serve(
+      Environment environment,
+      ClusterView cluster,
+      ReplicaChooser replicas,
+      Supplier<Load> ownLoad) {
+    QueryRelay relay = new QueryRelay(environment.loop(), cluster, replicas, ownLoad);
     environment.rpc().serve(Scatter.RELAY, (_, request) -> relay.gather(request));
   }
 
@@ -100,7 +109,7 @@ final class QueryRelay {
                             member.getItemsList(), item -> shards.get(item.getShard())))));
   }
 
-  private static RelayedReplies pack(Gathered gathered, QueryRequest request, boolean joinsHits) {
+  private RelayedReplies pack(Gathered gathered, QueryRequest request, boolean joinsHits) {
     BitSet missing = (BitSet) gathered.missing().clone();
     List<QueryReply> replies = new ArrayList<>();
     long bytes = 0;
@@ -120,6 +129,7 @@ final class QueryRelay {
               case RANK_BATCH -> List.of(mergeBatch(replies, depth, joinsHits));
               case FETCH, FETCH_BATCH, QUESTION_NOT_SET -> replies;
             })
+        .setLoad(ownLoad.get())
         .addAllMissingShards(missing.stream().boxed().toList())
         .build();
   }

@@ -10,6 +10,7 @@ import io.freshet.search.index.records.LargeReads;
 import io.freshet.search.query.StepTimes.Step;
 import io.freshet.search.query.route.Lateness;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.Load;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
@@ -75,6 +76,10 @@ public final class QueryServer {
     environment
         .rpc()
         .serve(Scatter.QUERY, (_, call) -> this.views.onceOpen(call, () -> answer(call)));
+  }
+
+  Load load() {
+    return load.report();
   }
 
   public RecentWaits waits() {

@@ -149,6 +149,9 @@ final class SearchBatches {
 
     void send() {
       members.removeIf(member -> member.answer().isDone());
+      if (!members.isEmpty() && members.getFirst().search() != null) {
+        timetable.runsUntil(members.getFirst().answer());
+      }
       if (members.size() == 1) {
         Member only = members.getFirst();
         Futures.forward(alone(only).askThroughRelays(only.shards()), only.answer());

@@ -25,7 +25,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Batches that go from a hub through relays, which join the replies of their shards. */
 class TreeTest {
   private static final int NODES = 49;
-  private static final int NODES_FOR_OWN_FETCHES = 96;
   private static final int RELAYS = 7;
   private static final int ITEMS = 3000;
 
@@ -106,22 +105,8 @@ class TreeTest {
   }
 
   @Test
-  void aGatewayThatKnowsTheReplicasFetchesFromThemAndGetsTheSamePages() {
-    start(NODES_FOR_OWN_FETCHES);
-    List<ObjectNode> requests =
-        IntStream.range(0, 30).mapToObj(i -> random.request().put("limit", 1 + i % 12)).toList();
-    List<JsonNode> throughRelays = together(requests);
-    assertThat(sent).anyMatch(TreeTest::isARelayedFetch);
-    cluster.world.runFor(Duration.ofSeconds(9));
-    sent.clear();
-
-    assertThat(together(requests)).isEqualTo(throughRelays);
-    assertThat(sent).noneMatch(TreeTest::isARelayedFetch);
-  }
-
-  @Test
-  void aGatewayThatComesTooLateForAViewHasTheSearchRunAgainAtALaterCut() {
-    start(NODES_FOR_OWN_FETCHES);
+  void aFetchThatComesTooLateForAViewHasTheSearchRunAgainAtALaterCut() {
+    start(NODES);
     cluster.world.runFor(Duration.ofSeconds(9));
     cluster.commit(
         List.of(
@@ -172,12 +157,6 @@ class TreeTest {
     assertThat(struck[0]).isTrue();
     assertThat(cluster.world.now().minus(began)).isLessThan(Duration.ofMillis(30));
     assertThat(page).isEqualTo(cluster.search("{'sort':['counts.rank:desc'],'count':true}"));
-  }
-
-  private static boolean isARelayedFetch(Network.Message message) {
-    return message.header().name().equals(Scatter.RELAY.name())
-        && message.body() instanceof QueryRequest call
-        && (call.hasFetch() || call.hasFetchBatch());
   }
 
   private static float[] vector(Random dice) {

@@ -11,6 +11,7 @@ import io.freshet.runtime.rpc.Header;
 import io.freshet.search.query.TestCluster.Node;
 import io.freshet.search.query.wire.HandedSearch;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.simulation.Conditions;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,18 +90,25 @@ class TurnsTest {
   }
 
   @Test
-  void clocksThatDisagreeOnlySpaceTheTurnsUnevenly() {
+  void clocksThatDisagreeDoNotSpaceTheTurnsUnevenly() {
     cluster.nodes.forEach(
         node -> node.process.jumpClock(Duration.ofMillis(random.nextInt(100_000))));
+    // The hubs agree on a time, and then the gateways learn their new turns.
+    settle();
     settle();
 
-    assertThat(meanWaitMillis()).isLessThan(8);
+    assertThat(meanWaitMillis()).isLessThan(4);
+    assertThat(handed.entrySet()).hasSize(20).allMatch(hub -> hub.getCount() < RATE / 10);
   }
 
   @Test
   void aSearchThatMissesItsBatchTakesAnotherHubsAndDoesNotWaitAPeriod() {
     settle();
-    cluster.nodes.forEach(node -> node.process.jumpClock(Duration.ofMillis(10)));
+    // Searches now travel for longer than their gateways have learnt.
+    cluster
+        .world
+        .network()
+        .setConditions(Conditions.HEALTHY.withDelay(Duration.ofMillis(3), Duration.ZERO));
 
     searchForASecond();
 

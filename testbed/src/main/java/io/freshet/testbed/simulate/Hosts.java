@@ -34,6 +34,8 @@ final class Hosts {
   /** The work that warms a machine: about 20 s of a fleet's traffic. */
   private static final Duration WARMING = Duration.ofSeconds(20);
 
+  private static final int CLOCKS_APART_MILLIS = 100;
+
   private static final Conditions LINKS =
       Conditions.HEALTHY.withDelay(Duration.ofNanos(900_000), Duration.ofNanos(600_000));
 
@@ -53,6 +55,7 @@ final class Hosts {
       double share = Math.min(MOST_TAKEN, median * luck);
       costs.put(machine, Costs.FLEET.slowedBy(slowness));
       machine.setCosts(Costs.FLEET.slowedBy(slowness));
+      machine.jumpClock(Duration.ofMillis(world.random().nextInt(CLOCKS_APART_MILLIS)));
       machine.setShareTakenByItsHost(share);
       shares.put(machine, share);
     }

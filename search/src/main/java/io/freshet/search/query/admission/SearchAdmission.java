@@ -46,6 +46,12 @@ public final class SearchAdmission {
   private static final Duration LINE_OF_A_BACKLOG = Duration.ofMillis(400);
 
   /**
+   * Until a hub refuses, it excuses so much of the wait on the nodes. There a backlog is shared
+   * evenly and stays in its batches, whereas the hubs' lines would differ by seconds.
+   */
+  private static final Duration QUEUE_OF_A_BACKLOG = Duration.ofMillis(200);
+
+  /**
    * A hub may have open what it has lately answered in this time. When a fault slows all searches,
    * the hub whose limit happened to be lowest would else get too small a share of the nodes.
    */
@@ -55,7 +61,7 @@ public final class SearchAdmission {
    * All hubs together may have open what one core of each shard ranks in this time. A hub gets its
    * searches in bursts, and those that found no turn would wait a whole period.
    */
-  private static final Duration WORK_OF_A_BURST = Duration.ofMillis(500);
+  private static final Duration WORK_OF_A_BURST = Duration.ofMillis(1500);
 
   private static final int LARGEST_BURST = 256;
 
@@ -229,7 +235,9 @@ public final class SearchAdmission {
     private void met(long waitedNanos) {
       boolean wanted = lane.waitingKinds() > 0;
       if (!light || !wanted) {
-        lane.limit.answered(waitedNanos, limitAtStart, wanted, loop.nanoTime());
+        boolean isPassing = isHub && !kind.isOverloaded(loop.nanoTime());
+        long counted = waitedNanos - (isPassing ? QUEUE_OF_A_BACKLOG.toNanos() : 0);
+        lane.limit.answered(counted, limitAtStart, wanted, loop.nanoTime());
       }
     }
 

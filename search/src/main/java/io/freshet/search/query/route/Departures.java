@@ -47,6 +47,11 @@ final class Departures {
     return times.getPeriodNanos() > 0 && now - toldNanos < FORGOTTEN_AFTER_NANOS;
   }
 
+  /** Whether so many journeys were timed that one was probably quick. */
+  boolean areProved(long now) {
+    return areKnown(now) && leads.size() == JOURNEYS_KEPT;
+  }
+
   boolean areWorthAsking(long now) {
     return !everTold || now - toldNanos > ASKED_AGAIN_AFTER_NANOS;
   }
@@ -56,6 +61,18 @@ final class Departures {
     long margin = MARGIN_NANOS;
     long arrival = now + leastLead + margin;
     return margin + Math.floorMod(times.getDepartureNanos() - arrival, times.getPeriodNanos());
+  }
+
+  /**
+   * Whether the hub has said within this time that it has no time to spare, and nothing else since.
+   */
+  boolean isBehind(long withinNanos, long now) {
+    return (times.getIsBehind() || times.getIsFull()) && now - toldNanos < withinNanos;
+  }
+
+  /** How far the time by which the hub counts its turns is ahead of this node's clock. */
+  long turnsAheadNanos() {
+    return leastLead + times.getTurnsAheadNanos();
   }
 
   long latenessNanos() {

@@ -1,6 +1,7 @@
 package io.freshet.search.query.route;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,18 @@ public final class Hub {
   /** A hedge repeats a whole search. At this price a gateway can afford about one a second. */
   private static final int CALLS_OF_A_HEDGE = 10;
 
+  /** Of the searches. When all hubs hand searches back, that only adds to their work. */
+  private static final double MOST_MISSED = 0.3;
+
+  /** A hub that is behind is left out until the others have had so many searches each. */
+  private static final double ROUNDS_WITHOUT_A_HUB = 4;
+
   private static final int HUBS_ASKED_A_SECOND = 3;
+
+  private static final double TIMES_THE_USUAL = 1.6;
+  private static final double RECENCY = 0.1;
+  private static final long LEAST_PATIENCE_NANOS = Duration.ofMillis(70).toNanos();
+  private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** With so many searches a second, a gateway has enough for batches of its own. */
   private static final double BUSY_RATE = 400;
@@ -63,12 +75,16 @@ public final class Hub {
   private final Counter hedges;
   private final UnaryOperator<CompletableFuture<Page>> timed;
   private final RecentRate searches = new RecentRate(Duration.ofSeconds(5));
+  private final RecentRate recentMisses = new RecentRate(Duration.ofSeconds(2));
   private final RecentRate losses = new RecentRate(HubLink.MEMORY_OF_LOSSES);
   private final Map<NodeId, HubLink> links = new HashMap<>();
   private final Map<NodeId, String> zones = new HashMap<>();
 
   /** Until all hubs can, those that have been upgraded would get the searches of the others. */
   private boolean takeTurns;
+
+  /** Of the searches that hubs have answered. */
+  private double usualNanos;
 
   /**
    * @param hubsInUse is told of each change
@@ -108,9 +124,27 @@ public final class Hub {
    * a sudden rush of searches does not also cost every hub a handshake with every gateway.
    */
   public void keepInTouch(ClusterMap map) {
-    follow(map);
-    for (int asked = 0; asked < HUBS_ASKED_A_SECOND; asked++) {
+    boolean hasMany = Hubs.areMany(map);
+    if (hasMany || timetable().isInDemand()) {
+      follow(map);
+      keepTime();
+    }
+    for (int asked = 0; hasMany && asked < HUBS_ASKED_A_SECOND; asked++) {
       askOneHub(order.hubs());
+    }
+  }
+
+  private void keepTime() {
+    NodeId first = order.timekeeper();
+    if (first != null
+        && takeTurns
+        && order.hubs().contains(first)
+        && order.isInUse(environment.self())) {
+      Departures times = link(first).departures();
+      if (times.areProved(loop.nanoTime())) {
+        timetable().follow(times.turnsAheadNanos());
+      }
+      link(first).probe();
     }
   }
 
@@ -150,7 +184,7 @@ public final class Hub {
       }
       NodeId hub = tried.size() < MOST_HUBS_TRIED ? next() : null;
       if (hub == null && !choices.isEmpty() && !spares().pay(Use.RETRY, shards)) {
-        hub = choices.get(tried.size() % choices.size());
+        hub = requireNonNullElse(next(), choices.get(tried.size() % choices.size()));
       }
       if (hub == null || millisLeft() <= 0) {
         page.complete(Optional.empty());
@@ -191,6 +225,7 @@ public final class Hub {
                   takeTurns
                       && open == 0
                       && missed.size() < MOST_MISSES
+                      && recentMisses.perSecond(now) < MOST_MISSED * searches.perSecond(now) + 1
                       && departures.areKnown(now)
                       && departures.waitNanos(now) < Timetable.LONGEST_WAIT.toNanos())
               .build();
@@ -198,7 +233,13 @@ public final class Hub {
       open++;
       CompletableFuture<Page> call = timed.apply(link(hub).call(handed, this::hedge));
       page.whenComplete((_, _) -> call.cancel(false));
-      call.whenComplete((answer, _) -> take(hub, answer));
+      call.whenComplete((answer, _) -> {
+        if (answer != null && answer.getDeclined() == Page.Declined.NO) {
+          usualNanos +=
+              RECENCY * (Math.min(loop.nanoTime() - now, MOST_PATIENCE_NANOS) - usualNanos);
+        }
+        take(hub, answer);
+      });
     }
 
     private void take(NodeId hub, @Nullable Page answer) {
@@ -220,6 +261,7 @@ public final class Hub {
         }
         case MISSED -> {
           misses.increment();
+          recentMisses.add(1, loop.nanoTime());
           missed.add(hub);
           tried.remove(hub);
           tryNext();
@@ -235,19 +277,27 @@ public final class Hub {
     }
 
     private @Nullable NodeId next() {
-      // Where one hub is down, its whole zone may be lost.
-      Set<String> doubtfulZones = new HashSet<>();
+      // Where one hub is down, its whole zone may be lost, until the others have been heard again.
+      Map<String, Long> lostZones = new HashMap<>();
       List<NodeId> up = new ArrayList<>(choices.size());
       for (NodeId hub : choices) {
         if (!link(hub).isUp()) {
-          doubtfulZones.add(zones.get(hub));
+          lostZones.merge(zones.get(hub), link(hub).lostNanos(), Math::max);
         } else if (!tried.contains(hub)) {
           up.add(hub);
         }
       }
       List<NodeId> fit = new ArrayList<>(up);
       fit.removeIf(hub ->
-          link(hub).isAvoided() || missed.contains(hub) || doubtfulZones.contains(zones.get(hub)));
+          link(hub).isAvoided()
+              || missed.contains(hub)
+              || (lostZones.containsKey(zones.get(hub))
+                  && !link(hub).isKnownSince(lostZones.get(zones.get(hub)))));
+      // So may the zone of a hub that has failed this search, or is keeping it waiting.
+      List<String> triedZones = Lists.transform(tried, zones::get);
+      if (!tried.isEmpty() && fit.stream().anyMatch(hub -> !triedZones.contains(zones.get(hub)))) {
+        fit.removeIf(hub -> triedZones.contains(zones.get(hub)));
+      }
       return fit.isEmpty()
           ? Iterables.getFirst(up, null)
           : takeTurns ? soonest(fit) : fit.getFirst();
@@ -262,6 +312,14 @@ public final class Hub {
     if (known.isEmpty()) {
       return hubs.getFirst();
     }
+    // A gateway with few searches asks each hub seldom, and would else find out anew each time.
+    long heeded =
+        (long)
+            (1e9 * Math.clamp(ROUNDS_WITHOUT_A_HUB * hubs.size() / searches.perSecond(now), 1, 10));
+    Predicate<NodeId> isBehind = hub -> link(hub).departures().isBehind(heeded, now);
+    if (2 * known.stream().filter(isBehind).count() <= known.size()) {
+      known.removeIf(isBehind);
+    }
     Handicaps handicaps = new Handicaps(Lists.transform(known, hub -> link(hub).departures()));
     return Collections.min(
         known,
@@ -271,12 +329,19 @@ public final class Hub {
         }));
   }
 
+  /** How long a hub may be quiet before it is probed. Probes of slow hubs would slow them more. */
+  private Duration patience() {
+    return Duration.ofNanos(
+        Math.clamp(
+            (long) (TIMES_THE_USUAL * usualNanos), LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS));
+  }
+
   private Spares spares() {
     return environment.rpc().spares();
   }
 
   private HubLink link(NodeId hub) {
-    return links.computeIfAbsent(hub, _ -> new HubLink(hub, environment, losses));
+    return links.computeIfAbsent(hub, _ -> new HubLink(hub, environment, losses, this::patience));
   }
 
   public void follow(ClusterMap map) {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * sent an empty search, which its loop answers at once. That tells a frozen hub from slow searches.
  */
 final class HubLink {
-  private static final Duration QUIET_BEFORE_A_PROBE = Duration.ofMillis(70);
-
   /** A hub whose probe takes longer has stalled at least, so another may well be quicker. */
   private static final Duration SILENT_AFTER = Duration.ofMillis(20);
 
@@ -40,6 +39,7 @@ final class HubLink {
   private final Loop loop;
   private final Rpc rpc;
   private final RecentRate losses;
+  private final Supplier<Duration> patience;
   private final Departures departures = new Departures();
   private final List<Call> calls = new ArrayList<>();
   private Loop.@Nullable Timer watch;
@@ -48,6 +48,8 @@ final class HubLink {
   private boolean down;
   private boolean silent;
   private long avoidedUntilNanos;
+  private long heardNanos;
+  private long lostNanos;
 
   /** Since when searches have waited without a word from the hub. */
   private long quietSinceNanos;
@@ -57,8 +59,10 @@ final class HubLink {
 
   /**
    * @param losses those of all the gateway's hubs
+   * @param patience how long the hub may be quiet before it is probed
    */
-  HubLink(NodeId id, Environment environment, RecentRate losses) {
+  HubLink(NodeId id, Environment environment, RecentRate losses, Supplier<Duration> patience) {
+    this.patience = patience;
     this.losses = losses;
     this.id = id;
     this.loop = environment.loop();
@@ -87,8 +91,18 @@ final class HubLink {
     return due;
   }
 
-  boolean isDown() {
-    return down;
+  /** When it went down, if it is. */
+  long lostNanos() {
+    return lostNanos;
+  }
+
+  /** Whether it has been heard since then. If not, it is probed. */
+  boolean isKnownSince(long nanos) {
+    boolean known = everHeard && heardNanos - nanos > 0;
+    if (!known) {
+      probe();
+    }
+    return known;
   }
 
   /** Whether it is silent, or has just failed a search that another hub might have answered. */
@@ -111,7 +125,7 @@ final class HubLink {
         rpc.call(id, Hub.SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
     calls.add(new Call(call, hedge));
     if (watch == null) {
-      watch = loop.schedule(QUIET_BEFORE_A_PROBE, this::check);
+      watch = loop.schedule(patience.get(), this::check);
     }
     return Futures.cancelling(
         call,
@@ -138,19 +152,18 @@ final class HubLink {
     watch = null;
     calls.removeIf(open -> open.page().isDone());
     if (!calls.isEmpty()) {
-      long left = quietSinceNanos + QUIET_BEFORE_A_PROBE.toNanos() - loop.nanoTime();
+      long left = quietSinceNanos + patience.get().toNanos() - loop.nanoTime();
       if (left <= 0) {
         probe();
-        loop.schedule(SILENT_AFTER.plusNanos(roundTripNanos), this::hedgeIfSilent);
+        long now = loop.nanoTime();
+        loop.schedule(SILENT_AFTER.plusNanos(roundTripNanos), () -> hedgeIfSilent(now));
       }
-      watch = loop.schedule(left > 0 ? Duration.ofNanos(left) : QUIET_BEFORE_A_PROBE, this::check);
+      watch = loop.schedule(left > 0 ? Duration.ofNanos(left) : patience.get(), this::check);
     }
   }
 
-  private void hedgeIfSilent() {
-    if (everHeard
-        && probing
-        && loop.nanoTime() - quietSinceNanos > QUIET_BEFORE_A_PROBE.toNanos()) {
+  private void hedgeIfSilent(long sinceNanos) {
+    if (everHeard && probing && heardNanos - sinceNanos <= 0) {
       silent = true;
       List.copyOf(calls).stream()
           .filter(call -> !call.page().isDone())
@@ -158,7 +171,7 @@ final class HubLink {
     }
   }
 
-  private void probe() {
+  void probe() {
     if (probing) {
       return;
     }
@@ -183,14 +196,18 @@ final class HubLink {
   }
 
   private void heard() {
-    quietSinceNanos = loop.nanoTime();
+    heardNanos = loop.nanoTime();
+    quietSinceNanos = heardNanos;
     everHeard = true;
     silent = false;
     down = false;
   }
 
   private void lost() {
-    losses.add(down ? 0 : 1, loop.nanoTime());
+    if (!down) {
+      lostNanos = loop.nanoTime();
+      losses.add(calls.stream().allMatch(call -> call.page().isDone()) ? 0 : 1, lostNanos);
+    }
     down = true;
     avoid();
     new ArrayList<>(calls).forEach(call -> call.page().cancel(false));

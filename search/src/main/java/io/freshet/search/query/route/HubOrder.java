@@ -46,6 +46,7 @@ final class HubOrder {
   private final Timetable timetable;
   private Loop.@Nullable Timer move;
   private long moveNanos;
+  private @Nullable NodeId timekeeper;
 
   HubOrder(Loop loop, NodeId self, Consumer<Set<NodeId>> hubsInUse) {
     this.loop = loop;
@@ -62,6 +63,11 @@ final class HubOrder {
   /** Whether this gateway has moved to it. */
   boolean isInUse(NodeId hub) {
     return inUse.contains(hub);
+  }
+
+  /** The hub by whose clock this one counts its turns, if this is a hub and not the first. */
+  @Nullable NodeId timekeeper() {
+    return timekeeper;
   }
 
   Timetable timetable() {
@@ -119,7 +125,9 @@ final class HubOrder {
     // A hub that the map has dropped keeps its turn, since other gateways move later than it does.
     List<NodeId> peers = staying.contains(self) ? staying : planned;
     if (peers.contains(self)) {
-      timetable.takeSeat(Hubs.inOrderOfTurns(peers).indexOf(self), peers.size());
+      List<NodeId> turns = Hubs.inOrderOfTurns(peers);
+      timetable.takeSeat(turns.indexOf(self), peers.size());
+      timekeeper = turns.getFirst().equals(self) ? null : turns.getFirst();
     }
     hubs = Stream.concat(staying.stream(), planned.stream()).distinct().toList();
   }

@@ -20,12 +20,35 @@ public final class Lateness {
   /** A longer stall is a fault, which says little of the next seconds. */
   private static final long LONGEST_STALL_NANOS = Duration.ofMillis(80).toNanos();
 
+  private static final Duration MOMENT = Duration.ofMillis(400);
+
+  /** One stall of the host cannot make the mean of a moment so high. */
+  private static final long BEHIND_NANOS = Duration.ofMillis(12).toNanos();
+
+  private final class Mean {
+    private final RecentRate samples;
+    private final RecentRate lateNanos;
+    double nanos;
+
+    Mean(Duration memory) {
+      samples = new RecentRate(memory);
+      lateNanos = new RecentRate(memory);
+    }
+
+    void add(double late, long now) {
+      // The samples that a stall has kept from being taken would have met half of it each.
+      double skipped = late / PERIOD.toNanos();
+      samples.add(1 + skipped, now);
+      lateNanos.add(late + skipped * late / 2, now);
+      nanos = lateNanos.perSecond(now) / samples.perSecond(now);
+    }
+  }
+
   private final Loop loop;
-  private final RecentRate samples = new RecentRate(MEMORY);
-  private final RecentRate lateNanos = new RecentRate(MEMORY);
+  private final Mean usual = new Mean(MEMORY);
+  private final Mean present = new Mean(MOMENT);
   private boolean isMeasuring;
   private long askedNanos;
-  private int micros;
 
   public Lateness(Loop loop) {
     this.loop = loop;
@@ -37,7 +60,12 @@ public final class Lateness {
       isMeasuring = true;
       sampleLater();
     }
-    return micros;
+    return (int) (usual.nanos / 1000);
+  }
+
+  /** Whether the loop has just now more work than it can do. Call {@link #micros} too. */
+  boolean isBehind() {
+    return present.nanos > BEHIND_NANOS;
   }
 
   private void sampleLater() {
@@ -48,11 +76,8 @@ public final class Lateness {
   private void sample(long dueNanos) {
     long now = loop.nanoTime();
     double late = Math.clamp(now - dueNanos, 0, LONGEST_STALL_NANOS);
-    // The samples that a stall has kept from being taken would have met half of it each.
-    double skipped = late / PERIOD.toNanos();
-    samples.add(1 + skipped, now);
-    lateNanos.add(late + skipped * late / 2, now);
-    micros = (int) (lateNanos.perSecond(now) / samples.perSecond(now) / 1000);
+    usual.add(late, now);
+    present.add(late, now);
     isMeasuring = now - askedNanos < MEASURES_FOR.toNanos();
     if (isMeasuring) {
       sampleLater();

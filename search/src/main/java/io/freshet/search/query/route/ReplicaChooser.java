@@ -1,9 +1,7 @@
 package io.freshet.search.query.route;
 
 import com.google.common.collect.Lists;
-import com.google.common.hash.Hashing;
 import io.freshet.control.ClusterMap;
-import io.freshet.control.NodeInfo;
 import io.freshet.control.Placement;
 import io.freshet.runtime.Environment;
 import io.freshet.runtime.Loop;
@@ -15,16 +13,17 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which node answers for which shard, and when a call is worth hedging. */
@@ -47,8 +46,8 @@ public final class ReplicaChooser {
   /** Puts a node that has not answered an overdue call behind most others. */
   private static final double LATE = 10;
 
-  /** Of a range of shards, so many nodes take turns as one hub's relay. */
-  private static final int RELAYS_TO_CHOOSE_FROM = 5;
+  /** Of a range of shards, so many relays take turns. */
+  private static final int RELAYS_IN_USE = 4;
 
   /** Puts a node behind all that are not known to be in trouble. */
   private static final double LAST_RESORT = 1e6;
@@ -85,6 +84,7 @@ public final class ReplicaChooser {
   /** By the first shard of their range. */
   private final Map<Integer, List<NodeId>> relays = new HashMap<>();
 
+  private final BitSet lateShards = new BitSet();
   private Set<NodeId> hubs = Set.of();
   private List<NodeId> starting = List.of();
   private List<Integer> lagging = List.of();
@@ -121,7 +121,6 @@ public final class ReplicaChooser {
   /** Names the hubs that are in use, which are spared the ranking. */
   public void spare(Set<NodeId> hubsInUse) {
     hubs = hubsInUse;
-    relays.clear();
   }
 
   /** A number that differs from gateway to gateway, and never changes. */
@@ -222,54 +221,45 @@ public final class ReplicaChooser {
   }
 
   /**
-   * The relay for a range of shards: of a few nodes, the one that has lately been quickest at it.
+   * The relay for a range of shards. All hubs have the same few, and would bury the quickest if all
+   * chose it, so the lot chooses among those that are nearly as quick.
    */
-  Optional<SearchNode> relayFor(ClusterMap map, Scatter.Range range, List<NodeId> tried) {
-    follow(map);
+  Optional<SearchNode> relayFor(ClusterMap map, Relays.Range range, List<NodeId> tried, int lot) {
     long now = loop().nanoTime();
     List<SearchNode> fit = new ArrayList<>();
-    for (NodeId id : relays.computeIfAbsent(range.first(), _ -> possibleRelays(map, range))) {
+    for (NodeId id : relaysOf(map, range)) {
       SearchNode node = node(id);
+      if (!map.isReady(id) || tried.contains(id)) {
+        continue;
+      }
       node.survey(now);
       if (node.isDown() || node.isLate()) {
         node.probeIfQuietFor(REVIVAL_PERIOD);
-      } else if (!node.isDetoured() && !tried.contains(id)) {
+      } else if (!node.isDetoured()) {
         fit.add(node);
       }
-      if (fit.size() == RELAYS_TO_CHOOSE_FROM) {
-        break;
-      }
     }
-    return fit.stream().min(Comparator.comparingDouble(node -> node.expectedRelayNanos(now)));
+    ToDoubleFunction<SearchNode> price =
+        node ->
+            node.expectedRelayNanos(now)
+                + (node.isFull() || node.coldNanos(now) > 0 || hubs.contains(node.id())
+                    ? MOST_HUB_BURDEN_NANOS
+                    : 0);
+    fit.sort(Comparator.comparingDouble(price));
+    int choices = Math.min(fit.size(), RELAYS_IN_USE);
+    while (choices > 1
+        && price.applyAsDouble(fit.get(choices - 1))
+            > price.applyAsDouble(fit.getFirst()) + MOST_HUB_BURDEN_NANOS) {
+      choices--;
+    }
+    return fit.isEmpty()
+        ? Optional.empty()
+        : Optional.of(fit.get(Integer.remainderUnsigned(lot, choices)));
   }
 
-  /**
-   * The fittest first: those that have run longest, of the shards that can best spare their cores.
-   * Each hub has an order of its own, which spreads the relays' work.
-   */
-  private List<NodeId> possibleRelays(ClusterMap map, Scatter.Range range) {
-    long now = loop().nanoTime();
-    Map<NodeId, Long> weakBeside = new LinkedHashMap<>();
-    for (Placement at : map.shards().subList(range.first(), range.end())) {
-      List<NodeInfo> copies =
-          at.search().stream().map(id -> map.nodes().get(id)).filter(Objects::nonNull).toList();
-      long weak = copies.stream().filter(this::isWeak).count();
-      copies.stream()
-          .filter(copy -> !isWeak(copy))
-          .forEach(copy -> weakBeside.merge(copy.id(), weak, Math::max));
-    }
-    return weakBeside.keySet().stream()
-        .sorted(
-            Comparator.comparing((NodeId id) -> node(id).coldNanos(now) > 0)
-                .thenComparing(weakBeside::get)
-                .thenComparingInt(id ->
-                    Hashing.murmur3_32_fixed(seat()).hashUnencodedChars(id.address()).asInt()))
-        .toList();
-  }
-
-  /** Whether it takes less than its part of its shard's ranking. */
-  private boolean isWeak(NodeInfo copy) {
-    return !copy.isReady() || copy.slow() || hubs.contains(copy.id());
+  private List<NodeId> relaysOf(ClusterMap map, Relays.Range range) {
+    follow(map);
+    return relays.computeIfAbsent(range.first(), _ -> Relays.of(map, range));
   }
 
   /** Whether a search of every shard takes so many calls that relays should make them. */
@@ -278,32 +268,32 @@ public final class ReplicaChooser {
   }
 
   /**
-   * Asks a few of the replicas that have not been heard from for long how they are, the first copy
-   * of every shard before any second one.
-   *
-   * @return whether every shard has a replica that has been heard from
+   * Call it about once a second. It probes a few of the nodes that this one would ask as a hub or a
+   * relay, if it has not heard from them for long. A first packet may take seconds, and a handshake
+   * takes a cold node long, so no search should meet either, even after the loss of a zone.
    */
-  public boolean keepInTouch(ClusterMap map) {
-    long now = loop().nanoTime();
-    int asked = 0;
-    BitSet known = new BitSet();
-    int copies = map.shards().stream().mapToInt(at -> at.search().size()).max().orElse(0);
-    for (int copy = 0; copy < copies; copy++) {
-      for (int step = 0; step < map.shards().size(); step++) {
-        // Each gateway begins at a place of its own, so that no node is asked by all at once.
-        Placement at = map.placement(Math.floorMod(seat() + step, map.shards().size()));
-        if (copy < at.search().size()) {
-          NodeId id = at.search().get(Math.floorMod(seat() + copy, at.search().size()));
-          if (node(id).hasToldLateness(now)) {
-            known.set(at.shard());
-          }
-          if (asked < MOST_GREETINGS_AT_ONCE && map.isReady(id) && node(id).greetIfDue(now)) {
-            asked++;
-          }
-        }
+  public void keepInTouch(ClusterMap map) {
+    boolean isHub = hubs.contains(environment.self());
+    List<NodeId> peers = new ArrayList<>();
+    for (Relays.Range range : Relays.ranges(map)) {
+      List<NodeId> ofRange = needsRelays(map) ? relaysOf(map, range) : List.of();
+      if (isHub) {
+        peers.addAll(ofRange);
+      }
+      if (needsRelays(map) ? ofRange.contains(environment.self()) : isHub) {
+        range.of(map).forEach(at -> peers.addAll(at.search()));
       }
     }
-    return known.cardinality() == map.shards().size();
+    // Each begins at a place of its own, so that no node is asked by all at once.
+    Collections.rotate(peers, seat());
+    int asked = 0;
+    for (NodeId id : peers) {
+      if (asked < MOST_GREETINGS_AT_ONCE
+          && map.isReady(id)
+          && node(id).greetIfDue(loop().nanoTime())) {
+        asked++;
+      }
+    }
   }
 
   /** Keeps up what is known of the replicas of shards that this node asks for whole searches. */
@@ -313,6 +303,20 @@ public final class ReplicaChooser {
       shards.stream()
           .forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
     }
+  }
+
+  /** A relay's ranking of these shards has ended. */
+  void noteRelayed(BitSet shards, boolean wasLate) {
+    if (wasLate) {
+      lateShards.or(shards);
+    } else {
+      lateShards.andNot(shards);
+    }
+  }
+
+  /** Whether the last relay to rank these shards took much longer than the others. */
+  boolean wereLate(BitSet shards) {
+    return lateShards.intersects(shards);
   }
 
   /** A relay has answered for so many further nodes, whom a hedge for it would have to ask. */

@@ -18,7 +18,14 @@ final class ReplicaShares {
   /** What a replica that has not ranked lately is taken to bear, against the best of the others. */
   private static final double UNTRIED = 0.5;
 
+  private static final double FULL = 0.8;
+
   private ReplicaShares() {}
+
+  /** Whether a node has next to no time for further work. */
+  static boolean isFull(Load load) {
+    return load.getCapacity() > 0 && load.getRate() > FULL * load.getCapacity();
+  }
 
   /**
    * @param loads of the replicas, the quickest first

@@ -46,10 +46,16 @@ final class SearchNode {
   private static final double UNTOLD_LATENESS_NANOS = 1e6;
 
   private static final long SURVEY_PERIOD_NANOS = Duration.ofSeconds(12).toNanos();
+
+  /** Some networks forget the way to a machine after 30 s. */
+  private static final long GREETING_PERIOD_NANOS = Duration.ofSeconds(18).toNanos();
+
   private static final long LATENESS_LASTS_NANOS = Duration.ofMinutes(4).toNanos();
 
   /** A cold node may work so long on a call that nobody waits for any more. */
   private static final Duration TIME_TO_WARM = Duration.ofMillis(50);
+
+  private static final long FULL_FOR_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final Duration COLD_FOR = Duration.ofMinutes(1);
 
@@ -215,10 +221,11 @@ final class SearchNode {
   CompletableFuture<RelayedReplies> relay(QueryRequest request, Duration timeout) {
     long sent = loop.nanoTime();
     CompletableFuture<RelayedReplies> call = rpc.call(id, Scatter.RELAY, request, timeout);
-    call.whenComplete((_, failure) -> {
+    call.whenComplete((replies, failure) -> {
       long now = loop.nanoTime();
       if (failure == null) {
         heard();
+        load = replies.getLoad();
       } else {
         probeIfQuietFor(Duration.ofNanos(call.isCancelled() ? now - sent : 0));
       }
@@ -260,10 +267,14 @@ final class SearchNode {
     }
   }
 
-  /** Whether its loop has failed to answer a probe at once. If it has had none, it is sent one. */
-  boolean isSilent() {
-    long patience = (long) (ROUND_TRIPS_OF_SILENCE * roundTripNanos);
-    probeIfQuietFor(Duration.ofNanos(patience));
+  /**
+   * Whether its loop has failed to answer a probe at once. If it has been quiet for half the time
+   * that a call has waited, it is sent one.
+   */
+  boolean isSilent(Duration waited) {
+    long patience =
+        Math.max((long) (ROUND_TRIPS_OF_SILENCE * roundTripNanos), waited.toNanos() / 4);
+    probeIfQuietFor(Duration.ofNanos(Math.max(patience, waited.toNanos() / 2)));
     return probing && loop.nanoTime() - Math.max(heardNanos, probeSentNanos) >= patience;
   }
 
@@ -277,7 +288,12 @@ final class SearchNode {
     return load;
   }
 
-  boolean hasToldLateness(long now) {
+  /** Whether it has lately said that it has next to no time for further rankings. */
+  boolean isFull() {
+    return ReplicaShares.isFull(load) && loop.nanoTime() - heardNanos < FULL_FOR_NANOS;
+  }
+
+  private boolean hasToldLateness(long now) {
     return now - latenessEndsNanos < 0;
   }
 
@@ -289,11 +305,11 @@ final class SearchNode {
     }
   }
 
-  /**
-   * As {@link #survey}, but only so often that the connection stays open. Says whether it asked.
-   */
+  /** As {@link #survey}, but only so often that the way stays open. Says whether it asked. */
   boolean greetIfDue(long now) {
-    boolean due = now - askAgainNanos >= 0 && !hasToldLateness(now + LATENESS_LASTS_NANOS / 4);
+    boolean due =
+        now - askAgainNanos >= 0
+            && !hasToldLateness(now + LATENESS_LASTS_NANOS - GREETING_PERIOD_NANOS);
     if (due) {
       askAgainNanos = now + SURVEY_PERIOD_NANOS;
       probe(REVIVAL_TIMEOUT);

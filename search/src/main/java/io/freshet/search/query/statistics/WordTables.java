@@ -88,6 +88,7 @@ public final class WordTables {
 
   private @Nullable CompletableFuture<Void> renewal;
 
+  private int waitingSearches;
   private boolean isFailing;
   private long failedNanos;
   private long readNanos;
@@ -128,6 +129,11 @@ public final class WordTables {
    */
   public CompletableFuture<Boolean> prepare(Attempt attempt) {
     return at(attempt).thenApply(_ -> true);
+  }
+
+  /** Whether some search is waiting for a table. */
+  public boolean isAwaited() {
+    return waitingSearches > 0;
   }
 
   /** The stored tables may be older than those that gateways hold, so all begin again. */
@@ -186,6 +192,8 @@ public final class WordTables {
       return completedFuture(lastResort);
     }
     CompletableFuture<Choice> choice = new CompletableFuture<>();
+    waitingSearches++;
+    choice.whenComplete((_, _) -> waitingSearches--);
     Loop.Timer timer = loop.schedule(Duration.ofNanos(patience), () -> choice.complete(lastResort));
     renew(attempt)
         .whenComplete((_, failure) -> {
