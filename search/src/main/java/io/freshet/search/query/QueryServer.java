@@ -31,8 +31,14 @@ public final class QueryServer {
   /** Each waiting call holds its views open, and past this many it would only wait too long. */
   private static final int MAX_OPEN_CALLS = 1024;
 
+  /**
+   * A fleet's batches share their views, and hubs limit them. One that is refused here has been
+   * ranked in vain on all other shards.
+   */
+  private static final int MAX_WITH_BATCHES = 4 * MAX_OPEN_CALLS;
+
   /** Reads by id go first and are short, so searches must not use up their room. */
-  private static final int MAX_WITH_READS = 2 * MAX_OPEN_CALLS;
+  private static final int MAX_WITH_READS = MAX_WITH_BATCHES + MAX_OPEN_CALLS;
 
   private final StepTimes times;
   private final Views replicas;
@@ -105,9 +111,13 @@ public final class QueryServer {
   }
 
   private CompletableFuture<QueryReply> admit(QueryRequest request) {
-    if (request.getShardsCount() > 0
-        && open.get() >= MAX_OPEN_CALLS
-        && (open.get() >= MAX_WITH_READS || !ServedCall.readsById(request))) {
+    int room =
+        ServedCall.readsById(request)
+            ? MAX_WITH_READS
+            : request.hasRankBatch() && request.getAsksLateness()
+                ? MAX_WITH_BATCHES
+                : MAX_OPEN_CALLS;
+    if (request.getShardsCount() > 0 && open.get() >= room) {
       refused.increment();
       return completedFuture(QueryReply.newBuilder().setRefusal(Refusal.BUSY).build());
     }
@@ -138,12 +148,12 @@ public final class QueryServer {
     open.addAndGet(questions);
     boolean ranks = !ServedCall.readsById(request);
     if (ranks) {
-      load.callBegan();
+      load.callBegan(questions);
     }
     Runnable whenEnded =
         () -> {
           if (ranks) {
-            load.callEnded();
+            load.callEnded(questions);
           }
           held.values().forEach(IndexView::release);
           open.addAndGet(-questions);

@@ -19,10 +19,13 @@ final class RankingLoad {
   /** Fewer searches a second say nothing of the pace. */
   private static final double LEAST_RATE = 10;
 
+  /** A backlog lowers the capacity at once, so that callers leave the node time to work it off. */
+  private static final double HALVING_BACKLOG_SECONDS = 0.15;
+
   private final LongSupplier clock;
   private final RecentRate ranked = new RecentRate(MEMORY);
   private final RecentRate busyNanos = new RecentRate(MEMORY);
-  private int openCalls;
+  private int open;
   private long countedNanos;
 
   RankingLoad(LongSupplier clock) {
@@ -30,14 +33,14 @@ final class RankingLoad {
     this.countedNanos = clock.getAsLong();
   }
 
-  synchronized void callBegan() {
+  synchronized void callBegan(int searches) {
     count();
-    openCalls++;
+    open += searches;
   }
 
-  synchronized void callEnded() {
+  synchronized void callEnded(int searches) {
     count();
-    openCalls--;
+    open -= searches;
   }
 
   synchronized void rankedOne() {
@@ -48,16 +51,18 @@ final class RankingLoad {
     long now = count();
     double rate = ranked.perSecond(now);
     double busyShare = busyNanos.perSecond(now) / 1e9;
-    return Load.newBuilder()
-        .setRate((int) rate)
-        .setCapacity(rate < LEAST_RATE || busyShare == 0 ? 0 : (int) (rate / busyShare))
-        .build();
+    Load.Builder load = Load.newBuilder().setRate((int) rate);
+    if (rate >= LEAST_RATE && busyShare > 0) {
+      double pace = rate / busyShare;
+      load.setCapacity((int) Math.max(1, pace / (1 + open / pace / HALVING_BACKLOG_SECONDS)));
+    }
+    return load.build();
   }
 
   private long count() {
     long passed = Math.max(0, clock.getAsLong() - countedNanos);
     countedNanos += passed;
-    if (openCalls > 0) {
+    if (open > 0) {
       busyNanos.add((double) Math.min(passed, LONGEST_STALL_NANOS), countedNanos);
     }
     return countedNanos;

@@ -24,7 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Batches that go from a hub through relays, which join the replies of their shards. */
 class TreeTest {
-  private static final int NODES = 49;
+  private static final int SHARDS = 49;
   private static final int RELAYS = 7;
   private static final int ITEMS = 3000;
 
@@ -33,8 +33,9 @@ class TreeTest {
   @TempDir private Path folder;
   private TestCluster cluster;
 
-  private void start(int nodes) {
-    cluster = new TestCluster(9, folder, nodes, nodes, 1);
+  private void start(int copies) {
+    cluster = new TestCluster(9, folder, copies * SHARDS, SHARDS, 1);
+    cluster.placeEachShardOn(copies);
     cluster.keepOneGateway();
     List<ItemRecord> records = new ArrayList<>();
     while (records.size() < ITEMS) {
@@ -53,7 +54,7 @@ class TreeTest {
 
   @Test
   void membersGetTheAnswersThatTheyGetAloneOnEveryPage() {
-    start(NODES);
+    start(1);
     List<ObjectNode> requests = new ArrayList<>();
     for (int i = 0; i < 300; i++) {
       requests.add(random.request().put("limit", 1 + i % 12).put("count", i % 2 == 0));
@@ -68,7 +69,7 @@ class TreeTest {
 
   @Test
   void neighboursAreTheSameInABatch() {
-    start(NODES);
+    start(1);
     Random dice = new Random(9);
     cluster.commit(
         IntStream.range(0, 1000)
@@ -91,7 +92,7 @@ class TreeTest {
 
   @Test
   void aHubMakesTwoCallsToEachRelayHoweverManyHitsItFetches() {
-    start(NODES);
+    start(1);
     together(
         IntStream.range(0, 20)
             .mapToObj(
@@ -106,7 +107,7 @@ class TreeTest {
 
   @Test
   void aFetchThatComesTooLateForAViewHasTheSearchRunAgainAtALaterCut() {
-    start(NODES);
+    start(1);
     cluster.world.runFor(Duration.ofSeconds(9));
     cluster.commit(
         List.of(
@@ -138,17 +139,17 @@ class TreeTest {
 
   @Test
   void aRelayThatStallsIsHedgedLongBeforeItCountsAsLost() {
-    start(NODES);
+    start(2);
     cluster.world.runFor(Duration.ofSeconds(9));
     boolean[] struck = {false};
-    // Its shard has no other copy, so only its work as a relay is lost.
     cluster
         .world
         .network()
-        .drop(message -> {
-          boolean strikes = !struck[0] && message.header().name().equals(Scatter.RELAY.name());
-          struck[0] |= strikes;
-          return strikes;
+        .observe(message -> {
+          if (!struck[0] && message.header().name().equals(Scatter.RELAY.name())) {
+            struck[0] = true;
+            cluster.world.node(message.to()).pause();
+          }
         });
     Duration began = cluster.world.now();
 

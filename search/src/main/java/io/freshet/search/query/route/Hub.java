@@ -171,6 +171,7 @@ public final class Hub {
     private final List<NodeId> tried = new ArrayList<>(1);
     private final List<NodeId> missed = new ArrayList<>(0);
     private int open;
+    private boolean metAStuckHub;
 
     Offer(HandedSearch search, int shards, List<NodeId> choices) {
       this.shards = shards;
@@ -220,7 +221,7 @@ public final class Hub {
               .setTimeoutMillis((int) millisLeft())
               // If a second hub is stuck too, the fault is the cluster's, and moving on would not
               // help.
-              .setPersist(!tried.isEmpty())
+              .setPersist(metAStuckHub || tried.size() > 1)
               .setMayMiss(
                   takeTurns
                       && open == 0
@@ -243,6 +244,7 @@ public final class Hub {
     }
 
     private void take(NodeId hub, @Nullable Page answer) {
+      metAStuckHub |= answer != null && answer.getDeclined() == Page.Declined.STUCK;
       // While a rival call is open, only a whole page ends the wait for it.
       if ((--open > 0 && (answer == null || answer.getDeclined() != Page.Declined.NO))
           || page.isDone()) {
@@ -294,7 +296,7 @@ public final class Hub {
               || (lostZones.containsKey(zones.get(hub))
                   && !link(hub).isKnownSince(lostZones.get(zones.get(hub)))));
       // So may the zone of a hub that has failed this search, or is keeping it waiting.
-      List<String> triedZones = Lists.transform(tried, zones::get);
+      List<String> triedZones = tried.stream().map(hub -> zones.getOrDefault(hub, "")).toList();
       if (!tried.isEmpty() && fit.stream().anyMatch(hub -> !triedZones.contains(zones.get(hub)))) {
         fit.removeIf(hub -> triedZones.contains(zones.get(hub)));
       }

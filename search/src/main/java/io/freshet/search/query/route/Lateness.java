@@ -25,7 +25,7 @@ public final class Lateness {
   /** One stall of the host cannot make the mean of a moment so high. */
   private static final long BEHIND_NANOS = Duration.ofMillis(12).toNanos();
 
-  private final class Mean {
+  private static final class Mean {
     private final RecentRate samples;
     private final RecentRate lateNanos;
     double nanos;

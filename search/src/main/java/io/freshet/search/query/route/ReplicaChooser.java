@@ -84,7 +84,6 @@ public final class ReplicaChooser {
   /** By the first shard of their range. */
   private final Map<Integer, List<NodeId>> relays = new HashMap<>();
 
-  private final BitSet lateShards = new BitSet();
   private Set<NodeId> hubs = Set.of();
   private List<NodeId> starting = List.of();
   private List<Integer> lagging = List.of();
@@ -242,7 +241,7 @@ public final class ReplicaChooser {
     ToDoubleFunction<SearchNode> price =
         node ->
             node.expectedRelayNanos(now)
-                + (node.isFull() || node.coldNanos(now) > 0 || hubs.contains(node.id())
+                + (node.isOverfull() || node.coldNanos(now) > 0 || hubs.contains(node.id())
                     ? MOST_HUB_BURDEN_NANOS
                     : 0);
     fit.sort(Comparator.comparingDouble(price));
@@ -303,20 +302,6 @@ public final class ReplicaChooser {
       shards.stream()
           .forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
     }
-  }
-
-  /** A relay's ranking of these shards has ended. */
-  void noteRelayed(BitSet shards, boolean wasLate) {
-    if (wasLate) {
-      lateShards.or(shards);
-    } else {
-      lateShards.andNot(shards);
-    }
-  }
-
-  /** Whether the last relay to rank these shards took much longer than the others. */
-  boolean wereLate(BitSet shards) {
-    return lateShards.intersects(shards);
   }
 
   /** A relay has answered for so many further nodes, whom a hedge for it would have to ask. */

@@ -20,11 +20,19 @@ final class ReplicaShares {
 
   private static final double FULL = 0.8;
 
+  /** Many nodes may be full at once, and hubs and relays must lie somewhere. */
+  private static final double OVERFULL = 0.93;
+
   private ReplicaShares() {}
 
-  /** Whether a node has next to no time for further work. */
+  /** Whether a node has no time to rank a search that another is ranking too. */
   static boolean isFull(Load load) {
     return load.getCapacity() > 0 && load.getRate() > FULL * load.getCapacity();
+  }
+
+  /** Whether a node cannot even bear the work of a hub or a relay. */
+  static boolean isOverfull(Load load) {
+    return load.getCapacity() > 0 && load.getRate() > OVERFULL * load.getCapacity();
   }
 
   /**

@@ -94,7 +94,8 @@ final class SearchNode {
   private long relayedNanos;
   private boolean down;
   private boolean late;
-  private boolean probing;
+  private int openProbes;
+  private long probeEndsNanos;
   private long probedNanos;
   private long probeSentNanos;
   private long coldUntilNanos;
@@ -275,7 +276,7 @@ final class SearchNode {
     long patience =
         Math.max((long) (ROUND_TRIPS_OF_SILENCE * roundTripNanos), waited.toNanos() / 4);
     probeIfQuietFor(Duration.ofNanos(Math.max(patience, waited.toNanos() / 2)));
-    return probing && loop.nanoTime() - Math.max(heardNanos, probeSentNanos) >= patience;
+    return openProbes > 0 && loop.nanoTime() - Math.max(heardNanos, probeSentNanos) >= patience;
   }
 
   /** What the node's stalls add to a call, for a search that waits for the slowest of many. */
@@ -291,6 +292,10 @@ final class SearchNode {
   /** Whether it has lately said that it has next to no time for further rankings. */
   boolean isFull() {
     return ReplicaShares.isFull(load) && loop.nanoTime() - heardNanos < FULL_FOR_NANOS;
+  }
+
+  boolean isOverfull() {
+    return isFull() && ReplicaShares.isOverfull(load);
   }
 
   private boolean hasToldLateness(long now) {
@@ -327,12 +332,13 @@ final class SearchNode {
   }
 
   private void probe(Duration timeout) {
-    if (probing) {
+    long now = loop.nanoTime();
+    // A patient probe must not put off the news that the node is gone.
+    if (openProbes > 0 && (down || now + timeout.toNanos() - probeEndsNanos >= 0)) {
       return;
     }
-    long now = loop.nanoTime();
-    probing = true;
-    probeSentNanos = now;
+    probeSentNanos = openProbes++ == 0 ? now : probeSentNanos;
+    probeEndsNanos = now + timeout.toNanos();
     if (down) {
       rpc.suspect(id);
     }
@@ -342,7 +348,7 @@ final class SearchNode {
             QueryRequest.newBuilder().setAsksLateness(isOneOfMany.getAsBoolean()).build(),
             timeout)
         .whenComplete((reply, _) -> {
-          probing = false;
+          openProbes--;
           probedNanos = loop.nanoTime();
           if (reply != null) {
             heard();

@@ -121,7 +121,7 @@ public final class Timetable {
     return HubTimes.newBuilder()
         .setArrivedNanos(now)
         .setLatenessMicros(lateness.micros())
-        .setIsFull(ReplicaShares.isFull(own))
+        .setIsFull(ReplicaShares.isOverfull(own))
         .setIsBehind(lateness.isBehind())
         .setDepartureNanos(now + nanosUntilTurn(leastPeriodNanos))
         .setTurnsAheadNanos(dayAheadNanos)
