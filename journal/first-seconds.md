@@ -48,7 +48,7 @@ A wrong guess goes after ten minutes, as any unused filter does. Ranges cannot b
 A restarted node that had forgotten its filters, with no rehearsal, refused 2,610 and 2,764 of 9,600 searches without the guess, and 1,001 with it. Those are single runs beside other work, and the rest is cold code.
 
 In the first of these profiles the sweep's loop stayed in the interpreter for 9 s. By HotSpot's source, a trained method can be queued for C2 straight from the interpreter, and then stands last in that queue.
-`-XX:-ProfileInterpreter` rules that out. The stall did not come again with or without it, so it was not kept.
+`-XX:-ProfileInterpreter` rules that out. The stall did not come again with or without it, so it was not kept. `Tier0ProfileDelayFactor=1`, below, should prevent it too.
 
 ## A rehearsal is not the fleet
 
@@ -59,6 +59,20 @@ Release 0.5.0 removed such searches because they ran all through a load and slow
 A closed load practises while its files are shipped, and stays closed for 15 s of that. Each gateway has one search open at a time, so a cold fleet sets the pace.
 
 The rehearsal of 25 s for a fleet that starts together is gone. It takes 9 s as elsewhere, and a node that has real traffic leaves it out, since it only took cores from that traffic.
+
+## The cache kept code from being optimised
+
+With the cache, a method that training did not find hot stays in the interpreter for 20,000 calls, and in C1's code for 50,000. After 90 s of traffic, C1's code was a quarter of a node's CPU.
+Two new nodes ran side by side on shared cores, with the same traffic. Each row is one pair, in cores without the compilers, for each 20 s. The pairs swapped places.
+
+| | 0 to 60 s | 60 to 120 s | From 120 s | C1's code at the end |
+|---|---|---|---|---|
+| As it was | 0.77; 0.90; 0.81 | 0.80; 0.76; 0.72 | 0.66; 0.68; 0.70 | 10% |
+| **`Tier2ProfileDelayFactor=10`, `Tier0ProfileDelayFactor=1`, `Tier2InvokeNotifyFreqLog=9`** | 0.77; 0.91; 0.78 | 0.79; 0.72; 0.69 | 0.56; 0.61; 0.63 | 3% |
+| As it was | 0.76; 0.98; 0.90 | 0.67; 0.68; 0.65 | 0.68; 0.68 | 11% |
+| The first of those alone | 0.77; 0.98; 0.88 | 0.76; 0.70; 0.62 | 0.63; 0.62 | 8% |
+
+So the three save about a tenth from the third minute on, for 4 s more of compiling. The other two were not timed alone.
 
 ## A second of each start was the TLS key
 
@@ -73,5 +87,4 @@ If no ready node holds the shard, waiting helps nobody, and a whole cluster coul
 ## What comes next, and the traps
 
 - A saturated cold node gives C2 a twentieth of a core, so it recovers only if C1's code can bear the load. That code costs about 1.5 times as much.
-- With the cache, a method that training left in C1's code stays there for 50,000 calls (`Tier2ProfileDelayFactor`). After 90 s of traffic such code was a quarter of a node's CPU. A lower factor was not tried.
 - Check a trial's warm load before its variants. One core does not bear 700 searches a second through hubs.

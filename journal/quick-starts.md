@@ -75,6 +75,5 @@ On three slow real machines, with a folder that an older build had written, the 
 - Run `bin/time-starts BUILD DIR load all kill` again at full size. The restart of all was not repeated after its fix.
 - Answering within 10 s is just missed. The profile is flat now: refilling the vectors' log takes up to 0.9 s, the checksums of 3 GB take the other core, and the compilers want both. A cold disk adds the time to read those 3 GB.
 - After a load, a single node still had waits of 0.6 s for 12 s at 850 searches a second, with none refused. The compiler is the suspect. Only a JDK whose cache holds compiled code will end that.
-- An emptied node says ready after 30 s of waiting for its copy, and gateways learn only from its answers that it lacks the shard. The map could say so.
-- A node with a copy that is far behind also says ready after those 30 s, which lets a rolling restart go on too soon.
-- Training has no TLS, and a checkout has no cache until `freshet train` has run. The cache needs the jars' times of modification, so look for the log's line about it before you trust a figure.
+- [A later entry](first-seconds.md) mends the readiness of a node that is behind, and replaces a fleet's rehearsal of 25 s.
+- A checkout has no cache until `freshet train` has run. The cache needs the jars' times of modification, so look for the log's line about it before you trust a figure.
