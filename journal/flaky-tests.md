@@ -89,3 +89,8 @@ At a load average above 100, `ProcessesTest` got `unavailable` for a write just 
 A like cluster at a load average of 200 changed each shard's leader three to five times in its first 20 s, which would explain it. The assertion is as it was, and now prints the reason.
 
 JUnit then failed to delete that test's folder. `LocalCluster` had waited only for the killed command, whose nodes end a moment after it. It now waits for them too. A test that fails now leaves its folder, with the nodes' logs.
+
+## A doubt that ended by its proof
+
+`KafkaDoubtsTest.noDoubtEndsByTheWay` plants a doubt of each kind just after its source has started. Once, the source's first scan for other spellings ended after that, and rightly ended its doubt.
+The test now plants them once that scan is recorded. Its assertions are the same.

@@ -104,6 +104,9 @@ class KafkaDoubtsTest extends KafkaFixture {
     String question =
         "{\"position\":\"missed:sweep-x\",\"group\":\"verdict\",\"reason\":\"?\",\"event\":\"{}\",\"whole\":true,\"atMillis\":1}";
     rig.sources.backups().restoreLetters("events", List.of(Json.MAPPER.readTree(question)));
+    // The source's first scan for other spellings is a proof, so it must precede the doubts.
+    String scanned = "sources/other-spellings/events/" + rig.group("verdict");
+    Rig.eventually(() -> assertThat(rig.node.metadata().get(scanned).join()).isPresent());
     // A scan of staging ends the doubts on padded ids by itself, as StoredPaddedIdTest shows.
     for (Doubt kind : Doubt.values()) {
       String source = kind.name().startsWith("PADDED") ? "former" : "events";
