@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
 
 /**
  * Times a fleet's changes and bulk rows, at the full size's rates for each shard, on {@link Hosts}
- * like those of a real fleet. Then a write hub and a leader fall silent in turn.
+ * like those of a real fleet. Then a write hub, a leader and a zone fall silent in turn.
  */
 final class BusySourcesScript {
   private static final double CHANGES_A_SHARD = 625;
@@ -54,6 +55,7 @@ final class BusySourcesScript {
   private static final Duration AFTERWARDS = Duration.ofSeconds(1);
 
   private static final Duration WITHOUT_A_MACHINE = Duration.ofSeconds(1);
+  private static final Duration WITHOUT_A_ZONE = Duration.ofSeconds(3);
   private static final List<String> STEPS =
       List.of("write", "queue", "commit", "assemble", "index", "release");
 
@@ -113,13 +115,9 @@ final class BusySourcesScript {
   void play() {
     simulation.referee.tell("changes and bulk rows are offered");
     watchFor(PERIOD);
-    for (Period period : List.of(silenceAHub(), silence(led, "a leader"))) {
-      simulation.referee.require(
-          period.inTheCut().slowest() <= WITHOUT_A_MACHINE.toMillis(),
-          Check.FRESH_WHEN_HEALTHY,
-          "a change took %.0f ms while one machine was silent",
-          period.inTheCut().slowest());
-    }
+    require(silenceAHub(), WITHOUT_A_MACHINE);
+    require(silence("a leader", List.of(mostAsked(led))), WITHOUT_A_MACHINE);
+    require(silence("a zone", cluster.zone(0)), WITHOUT_A_ZONE);
     hosts.endStalls();
     isCrowded = false;
     List<TimedWriters> all = Stream.concat(live.stream(), bulk.stream()).toList();
@@ -130,21 +128,33 @@ final class BusySourcesScript {
     simulation.traffic.start();
   }
 
-  /** Call it after {@link #watchFor}, which sees the hubs. */
-  Period silenceAHub() {
-    return silence(gathered, "a write hub");
+  private void require(Period period, Duration limit) {
+    simulation.referee.require(
+        period.inTheCut().slowest() <= limit.toMillis(),
+        Check.FRESH_WHEN_HEALTHY,
+        "a change took %.0f ms, and the limit is %d",
+        period.inTheCut().slowest(),
+        limit.toMillis());
   }
 
-  /** Clients leave the machine first, since these wait long for a gateway. */
-  private Period silence(Multiset<NodeId> asked, String what) {
-    SimulatedNode machine = world.node(Multisets.copyHighestCountFirst(asked).iterator().next());
-    cluster.avoid(machine);
+  /** Call it after {@link #watchFor}, which sees the hubs. */
+  Period silenceAHub() {
+    return silence("a write hub", List.of(mostAsked(gathered)));
+  }
+
+  private SimulatedNode mostAsked(Multiset<NodeId> calls) {
+    return world.node(Multisets.copyHighestCountFirst(calls).iterator().next());
+  }
+
+  /** Clients leave the machines first, since these wait long for a gateway. */
+  private Period silence(String what, List<SimulatedNode> machines) {
+    cluster.avoidAll(Set.copyOf(machines));
     world.runFor(AFTERWARDS);
     simulation.referee.tell(what + " falls silent");
-    world.network().isolate(machine.id());
+    machines.forEach(machine -> world.network().isolate(machine.id()));
     Period period = watchFor(SILENCE);
     world.network().heal();
-    cluster.avoid(null);
+    cluster.avoidAll(Set.of());
     return period;
   }
 
