@@ -32,6 +32,9 @@ import tools.jackson.databind.JsonNode;
  * item. It then counts the items, and compares a sample of them with the source.
  */
 public record ConnectorTimer(Catalogue catalogue, int rows) {
+  /** The events are made up, so there is no Kafka Connect or database to check them against. */
+  private static final String MADE_UP_DEBEZIUM = "debezium, unchecked: true, reuses_ids: false";
+
   private static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final long FIRST_LSN = 22_900_808;
   private static final int ROWS_A_WRITE = 1000;
@@ -121,7 +124,7 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
       }
       return timeSource(
           "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s, format: %3$s}"
-              .formatted(broker.address(), name, backlog.isDebezium() ? "debezium" : "values"),
+              .formatted(broker.address(), name, backlog.isDebezium() ? MADE_UP_DEBEZIUM : "values"),
           backlog.group,
           nodes);
     }
