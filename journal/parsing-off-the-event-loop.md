@@ -50,3 +50,13 @@ One node of two cores held 100,000 items in three shards, with 5,000 parents. Ea
 | **A parent of 20 items** | **2,600** | 461 |
 | The same, [mended](bugs/renames-spread-once-each.md), on a busier machine | 15,200 | 77 |
 | One writer that waits for each answer; sixteen | 700; 2,100 | 860; 325 |
+
+`bench-sources --connectors` ran once on such a node too, with 300,000 or 500,000 rows. Each row is a new item and the node is cold, so its CPU holds the compiler's.
+
+| Source | Rows a second, once warm | µs each |
+|---|---|---|
+| A PostgreSQL table's snapshot | 38,000 | 80 |
+| Kafka: numbers in 3 partitions; in 800; catalog events | 59,000; 58,000; 33,000 | 46; 55; 83 |
+| Debezium's events with schemas, in 1 partition; in 24 | 19,000; 20,000 | 141; 169 |
+
+The last row could not be run at first, since its source lacked two settings that have become required. It is the worst gap that is left, and was not profiled.

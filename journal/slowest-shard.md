@@ -53,3 +53,4 @@ A hub that only stalls has usually passed the write on. The gateway's own copy t
 - A sender with few connections still fills them while one shard has no leader. `bench` has 240 ms of them at full size.
 - Bulk rows go from each gateway to each leader: 28,000 messages a second at full size, over 49,000 pairs of machines. Hubs could carry them, at about two fifths more work for each hub.
 - A hub on a machine that is over 80% busy or stolen doubles its tick, and the slowest hub sets every acknowledgement.
+- With a zone silent, the simulator's changes took up to 1.3 s at first, and 34 ms at the median after 3 s (75 nodes, seed 2). Real machines stayed at 2 to 3 s throughout, while their searches were refused. The simulator's connections cost nothing to make, and it has no searches here.

@@ -124,7 +124,8 @@ public record ConnectorTimer(Catalogue catalogue, int rows) {
       }
       return timeSource(
           "{type: kafka, brokers: '%s', topic: %2$s, group: %2$s, format: %3$s}"
-              .formatted(broker.address(), name, backlog.isDebezium() ? MADE_UP_DEBEZIUM : "values"),
+              .formatted(
+                  broker.address(), name, backlog.isDebezium() ? MADE_UP_DEBEZIUM : "values"),
           backlog.group,
           nodes);
     }
