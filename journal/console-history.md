@@ -46,6 +46,10 @@ On three nodes with PostgreSQL and 37 searches a second, one run each:
 | The database stopped for 30 s, and the console opened 35 s later | "Source scores was 30.2 s behind", with its node and "Connection refused" |
 | Two nodes frozen for 17 s | A hole, and "at least" before each worst delay |
 
+A model that wrote none of the code was then told only "search is slow" or "a source is behind", with the faults' order and victims hidden. It found all three causes from the page.
+But its flood, from 20 to 511 searches a second, raised the median only from 5 to 30 ms, so the page said "Healthy" and listed nothing. A flood is now named by itself.
+For a frozen database the page names the source and its node, but cannot tell a silent server from too many changes, and says so.
+
 ## What comes next
 
 - The history has not run on a real fleet. The browser's test draws 384 made-up nodes, and the simulator carries 80 nodes' samples through deputies.

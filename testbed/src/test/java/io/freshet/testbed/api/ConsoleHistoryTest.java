@@ -189,6 +189,17 @@ class ConsoleHistoryTest {
   }
 
   @Test
+  void aFloodIsNamedThoughSearchesStayWithinTheirLimits() {
+    showFleet(
+        "if (ago < 200) Object.assign(point.searches, {answered: 30000, median_ms: 90, p99_ms: 300})");
+    assertThat(browser.texts(".verdict h2").getFirst()).startsWith("A flood of searches");
+    assertThat(browser.texts(".incidents li"))
+        .singleElement()
+        .asString()
+        .contains("30,000 searches a second came, against the usual 3,840", "90 ms at the median");
+  }
+
+  @Test
   void aNodeThatStandsStillIsNamedAndMarkedOnTheMap() {
     showFleet("if (ago < 40) point.nodes[0].stalled = 0.8");
     assertThat(browser.texts(".verdict").getFirst())

@@ -19,14 +19,16 @@ const JOINED_WITHIN_MS = 10_000;
 /** Any busy node is slow for a moment, so it is named only after this long. */
 const LASTING_MS = 6000;
 
-const median = (numbers) => numbers.filter((number) => number !== undefined).sort((a, b) => a - b).find((_, index, all) => index === (all.length - 1) >> 1);
+const quantile = (share, numbers) => numbers.filter((number) => number !== undefined).sort((a, b) => a - b).find((_, index, all) => index === Math.floor(share * (all.length - 1)));
+
+const median = (numbers) => quantile(0.5, numbers);
 
 export const asked = ({ answered, refused, failed }) => answered + refused + failed;
 
-/** How searches go when none is slow or refused. */
+/** How searches go when none is slow or refused. It takes the lower quartile, since a flood may fill most of the time. */
 export function usualIn(points) {
   const calm = points.map(({ searches }) => searches).filter((searches) => !(searches.median_ms >= NOTICED_MS || searches.p99_ms >= SLOW_SEARCH_MS || searches.refused > 0));
-  return { rate: median(calm.map(asked).filter((rate) => rate > 0)) ?? (calm.length ? 0 : undefined), medianMs: median(calm.map((searches) => searches.median_ms)) };
+  return { rate: quantile(0.25, calm.map(asked).filter((rate) => rate > 0)) ?? (calm.length ? 0 : undefined), medianMs: quantile(0.25, calm.map((searches) => searches.median_ms)) };
 }
 
 /** Whether a node's part in searches takes much longer than that of the others. */
@@ -45,14 +47,18 @@ export function whySlow(node, nodes) {
   }
 }
 
+const isSurge = (rate, usual) => rate >= LEAST_FLOOD && rate >= TIMES_THE_USUAL * usual.rate;
+
+const areBusy = (nodes) => median(nodes.map((node) => node.busy)) >= BUSY_SHARE;
+
 function circumstances(point, usual) {
   const rate = asked(point.searches);
   const busiest = point.nodes.reduce((a, b) => (asked(b.searches) > asked(a.searches) ? b : a), point.nodes[0]);
-  const isFlood = rate >= LEAST_FLOOD && rate >= TIMES_THE_USUAL * usual.rate;
+  const isFlood = isSurge(rate, usual);
   return [
     isFlood && `A flood: ${count(rate)} searches a second came, against the usual ${count(usual.rate)}.`,
     isFlood && point.nodes.length > 1 && asked(busiest.searches) > 0.7 * rate && `Most came through ${busiest.id}.`,
-    median(point.nodes.map((node) => node.busy)) >= BUSY_SHARE && "The nodes' cores were fully used.",
+    areBusy(point.nodes) && "The nodes' cores were fully used.",
   ].filter(Boolean).join(" ");
 }
 
@@ -62,6 +68,9 @@ function* findings(point, usual, fillers) {
   if (searches.p99_ms >= SLOW_SEARCH_MS || (searches.median_ms >= NOTICED_MS && searches.median_ms >= TIMES_THE_USUAL * usual.medianMs)) {
     yield { key: "slow", headline: "Searches are slow", size: searches.p99_ms * asked(searches),
       text: `Searches took ${duration(searches.median_ms)} at the median and ${duration(searches.p99_ms)} at the 99th percentile.`, cause: circumstances(point, usual) };
+  } else if (isSurge(asked(searches), usual) && (areBusy(point.nodes) || searches.median_ms >= TIMES_THE_USUAL * usual.medianMs)) {
+    yield { key: "flood", headline: "A flood of searches", size: asked(searches), mustLast: true, text: circumstances(point, usual),
+      cause: searches.median_ms && usual.medianMs ? `They took ${duration(searches.median_ms)} at the median, against the usual ${duration(usual.medianMs)}.` : "" };
   }
   for (const [how, cause] of [["refused", circumstances(point, usual)], ["failed", ""]]) {
     if (searches[how] > UNANSWERED_SHARE * asked(searches)) {
@@ -81,7 +90,8 @@ function* findings(point, usual, fillers) {
   yield* point.down.map((node) => ({ key: `down ${node}`, size: 0, text: `Node ${node} was down.` }));
   const said = (name) => {
     const trouble = Object.hasOwn(point.troubles, name) && point.troubles[name];
-    return trouble ? `On ${trouble.node} it was ${trouble.state}${trouble.detail && `: ${trouble.detail}`}` : "";
+    const hint = trouble?.state === "behind" ? ". It met no error, so its server was silent, or had more changes than it could stage." : "";
+    return trouble ? `On ${trouble.node} it was ${trouble.state}${trouble.detail && `: ${trouble.detail}`}${hint}` : "";
   };
   const late = (delays) => Object.entries(delays).filter(([, ms]) => ms > PROMISED_MS);
   for (const [source, ms] of late(point.source_lag_ms)) {

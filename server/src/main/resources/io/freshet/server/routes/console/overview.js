@@ -127,7 +127,7 @@ function incidents(all, view, past) {
       h("a", { href: view.linkTo({ at }) }, `${clock(from)} to ${until >= past.until_ms ? "now" : clock(until)}`),
       h("span", {}, text, " ", styled("quiet", cause ?? "")));
   return all.length
-    ? card("What happened", "each at its worst, the latest first",
+    ? card("What happened", `the latest first, each in its worst ${past.step_ms / 1000} s`,
       h("ul", { class: "incidents" }, (view.showsAll("incidents") ? all : all.slice(0, INCIDENTS_SHOWN)).map(line)),
       all.length > INCIDENTS_SHOWN ? view.more("incidents", all.length) : null)
     : null;
