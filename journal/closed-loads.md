@@ -62,9 +62,6 @@ Staging's copy took 17 s for a million items once its source read a page ahead, 
 
 ## What comes next
 
-- Time 7.1 million items a shard on real machines, and find the size from which closing pays. The million in the manual and in `bench` is from three local nodes, and is too low for a fleet. The end moves 8 GB to each of two machines and 5.5 GB to the third, at 144 and 96 MiB a second at most. Staging's copy goes key by key, one page at a time, and could send its tables as they are.
-- The leader should now be the fullest machine. It decodes each row twice, and builds the records that the builder could make from its own messages.
-- Warm the replicas that have rested before the cluster opens.
-- A restore could build once by a line in `Restoring.buildsOnce`, if its job waited for two copies before it opens.
-- A split's child and a second index are still built on every copy. A child could use `BuilderChoice` as it is, since its planner already waits for all copies. A second index would need its unchanged files linked, and not sent.
+[Files in rounds](files-in-rounds.md) goes on from here. It replaced the copying at the end, and the scan after a lost builder.
+
 - Traps: `Restoring` now has steps that are no restore, so ask `isRestore`, and never compare with `NO`. A closed load must not skip the gaps that a new source opens.

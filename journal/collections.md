@@ -54,7 +54,7 @@ The last would have delayed every change of keepers, for which searches wait. So
 - Time the main job with and without the routing on a quiet machine, and flood one collection from a client that saturates the nodes.
 - Run many collections on a real fleet. Every node reads two values of the control group for each collection now and then: erasure's order every 30 s, and with PostgreSQL sources the folded fields every 10 s. With 64 collections on 384 nodes that is up to 3,300 reads a second.
 - The heap for waiting writes and for derivations' inputs is still divided within each collection. Only the cache of rows is shared out among them.
-- A collection of 2.4 million items on a small heap was split for its size, with the right count afterwards. But its first shard was split again 50 ms later, though it had only half the items left. The likely cause is the parent's report from before its seal, which `SplitPlanner` cannot tell from a new one. That would hold for `default` too, and costs a needless shard. Have the report say how many children the shard has handed over to.
+- A collection of 2.4 million items on a small heap was split for its size, with the right count afterwards. Its first shard was then [split again by mistake](bugs/split-twice-from-an-old-report.md), which is mended.
 - A shard that has lost its majority blocks `freshet recover` for the whole cluster, even if its collection could be spared.
 - A merged list pages by offset only, and the Java client has no typed reply for it.
 - Backups of several collections run one after another, and a dropped collection's folder is never pruned.

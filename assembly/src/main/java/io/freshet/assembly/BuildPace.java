@@ -8,11 +8,7 @@ import java.time.Duration;
  * they do not.
  */
 final class BuildPace {
-  /**
-   * Each page seeks anew in every table of staging's store, which on a full machine is on the disk.
-   */
-  static final int ROWS_PER_PAGE = 2048;
-
+  static final int ROWS_PER_PAGE = 512;
   static final int SEQUENCES_PER_PIECE = 8192;
 
   private static final Duration LATE = Duration.ofMillis(120);

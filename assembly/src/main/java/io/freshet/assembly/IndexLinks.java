@@ -55,7 +55,7 @@ final class IndexLinks {
   private List<String> misfits = List.of();
   private final BuilderChoice builders = new BuilderChoice();
 
-  /** A page's records would hold the loop, and so the node's searches, for tens of milliseconds. */
+  /** A page's records would hold the loop, and so the node's searches, for several milliseconds. */
   private final Executor pageBuilder;
 
   private @Nullable SharedScan shared;
