@@ -69,9 +69,12 @@ So has a power cut in a load, with one disk lost afterwards (`BuiltOnceTest`).
 
 ## On real machines
 
-Each is one run, on slow hosts. **A full shard on three machines loaded about 12,500 items a second, and the aim of 16,000 is missed.**
+Each is one run, on slow hosts. On three machines, a full shard's 7.1 million items were in after 557 s. The cluster opened at 577 s, and was whole at 640 s.
+**That is 11,089 items a second, and the aim of 16,000 is missed.** The least free disk was 5,990 MiB.
 Each of the three had 0.4 to 0.5 of a core idle, and lost 0.1 to 0.2 to its host. The leader was committing 78% of the time, at 42 ms an entry. In a third of the samples the backlog stood at its bound of about 3,000 items, which is a quarter of a second.
-So the stages probably wait for each other's pauses. The builder sent 26 to 33 MiB a second, which is 1.6 to 2.4 times what its index grew by, and so far more than in the local run. My first guess was the better one.
+So the stages probably wait for each other's pauses. 
+The builder sent 14,518 MiB for an index of about 8,400, which is 1.7 times. So my first guess was right at this size, and the local run misled me.
+By the bound that costs the builder about 9 µs an item, against 11 at the end. The rounds then buy a quick opening and a cheap loss of the builder, and little time in all.
 
 On 75 machines with 2 million items a shard, the last shard was in after 279 s, the cluster opened 21 s later, and it was whole after 323 s. All but one shard were in after 220 s.
 
@@ -98,7 +101,8 @@ Against a stand-in for 128 shards that answers after a second, rows of one numbe
 
 ## What comes next
 
-- Cut the power in a load on real machines.
+- Cut the power in a load on real machines. Time the loss of each of its nodes there, for which the manual has only an estimate.
+- Find why the last copy was whole only 83 s after the last item. All files had come after 24 s.
 - Find what the rounds send twice at full size. If it is merged segments and saved columns, make most rounds of records alone.
 - **A slow builder keeps its part.** Its heir could take over as from a lost one, at the price of a scan and of a store's copy to the slow machine. By the bound that pays below two thirds of the usual speed, and the mark of a slow node is set at three quarters.
 - A load's backlog stops at about 3,000 items, by the bound on a group with vectors, though its target is 1.2 s. Lift that bound in a closed load (`Window.mostOfADearKind`), and let an entry have more than 1 MiB. Try this first.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.config.Restoring;
 import io.freshet.simulation.SimulatedNode;
+import io.freshet.staging.Origin;
+import io.freshet.staging.ShardBackups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -178,6 +180,31 @@ class BuiltOnceTest extends SimulatedLoad {
       assertThat(installs.intValue() - filesBefore).isEqualTo(2);
     }
     endTheLoad();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoreIsBuiltOnceOnlyIfItIsLarge(boolean isLarge) {
+    bytesARecord = isLarge ? 1 << 20 : 0;
+    origin = Origin.bulk(ShardBackups.RESTORE_JOB);
+    beginTheLoad(Restoring.LOADING);
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(largeShardsOnOneCopy()).hasSize(isLarge ? 1 : 0);
+    assertThat(copiesBehind()).hasSize(isLarge ? 3 : 0);
+
+    loads = false;
+    enter(Restoring.CATCHING_UP);
+    simulation.await(() -> largeShardsOnOneCopy().stream().findAny().map(shard -> "one copy"));
+    assertTwoCopiesHoldTheCutFor(Duration.ofSeconds(1));
+    enter(Restoring.NO);
+    endTheLoad();
+    assertThat(installs.sum()).isEqualTo(isLarge ? 2 : 0);
+  }
+
+  private List<Integer> largeShardsOnOneCopy() {
+    return simulation.<List<Integer>>insist((done, failed) ->
+        cluster.ask(
+            cluster.anyMachine(), node -> node.rebuilds().largeShardsOnOneCopy(), done, failed));
   }
 
   private static void strike(Mishap mishap, SimulatedNode machine) {
