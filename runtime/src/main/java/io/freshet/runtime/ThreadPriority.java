@@ -29,6 +29,12 @@ public enum ThreadPriority {
   /** About three times a usual thread's share, for searches. */
   BRISK(-5),
 
+  /**
+   * About twice a usual thread's share, for the optimising compiler of a cold, full node. With
+   * less, the threads above keep it from the very code that they fill the cores with.
+   */
+  STEADY(-3),
+
   USUAL(0),
 
   /** About a sixth of a usual thread's share. */

@@ -31,6 +31,16 @@ public final class SearchesFirst implements AutoCloseable {
   /** By then the code that runs most has been compiled. */
   private static final double COMPILER_SECONDS_BEFORE_A_LASTING_STEP = 15;
 
+  static final double LEAST_SPARE_CORES = 0.25;
+
+  /**
+   * A cold node's code costs twice as much, so on a quarter of a core the compiler would leave it
+   * at half its capacity for three minutes. See journal/plain-ranking.md.
+   */
+  private static final double LEAST_SPARE_CORES_WHILE_COLD = 0.55;
+
+  private static final double COMPILER_SECONDS_WHILE_COLD = 50;
+
   /** A kind of thread, by the start of the name that Linux shows. */
   enum Kind {
     COMPILER("C2 Compiler"),
@@ -55,10 +65,11 @@ public final class SearchesFirst implements AutoCloseable {
    * What one period has shown.
    *
    * @param hasRoom as {@link SpareTime} judges it
+   * @param hasAmpleRoom the same for a compiler that has much to do
    * @param queryShare the share of the cores that ran queries
    * @param compilerSeconds the compiler's CPU time since the process began
    */
-  record Load(boolean hasRoom, double queryShare, double compilerSeconds) {}
+  record Load(boolean hasRoom, boolean hasAmpleRoom, double queryShare, double compilerSeconds) {}
 
   private final Path proc = Path.of("/proc");
   private final CpuCounters counters = new CpuCounters(proc);
@@ -66,7 +77,8 @@ public final class SearchesFirst implements AutoCloseable {
   private final Map<String, ThreadPriority> given = new HashMap<>();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("priorities").unstarted(this::run);
-  private final SpareTime spareTime = new SpareTime();
+  private final SpareTime spareTime = new SpareTime(LEAST_SPARE_CORES);
+  private final SpareTime ampleTime = new SpareTime(LEAST_SPARE_CORES_WHILE_COLD);
   private double compilerSeconds;
   private long measuredNanos = System.nanoTime();
 
@@ -84,7 +96,7 @@ public final class SearchesFirst implements AutoCloseable {
     }
     return Map.of(
         Kind.COMPILER,
-        hasRoom ? ThreadPriority.IDLE : ThreadPriority.USUAL,
+        ofCompiler(load),
         Kind.QUICK_COMPILER,
         ThreadPriority.URGENT,
         Kind.COMPACTION,
@@ -93,6 +105,13 @@ public final class SearchesFirst implements AutoCloseable {
         hasRoom || load.queryShare() <= MOST_SHARE_OF_RAISED_QUERIES
             ? ThreadPriority.BRISK
             : ThreadPriority.USUAL);
+  }
+
+  private static ThreadPriority ofCompiler(Load load) {
+    if (load.compilerSeconds() < COMPILER_SECONDS_WHILE_COLD && !load.hasAmpleRoom()) {
+      return ThreadPriority.STEADY;
+    }
+    return load.hasRoom() ? ThreadPriority.IDLE : ThreadPriority.USUAL;
   }
 
   private void run() {
@@ -111,7 +130,7 @@ public final class SearchesFirst implements AutoCloseable {
       LOG.debug("The node is stopping");
     } finally {
       // No thread is left in the idle class with nobody to take it out.
-      give(choose(new Load(false, 1, 0), mayRaise));
+      give(choose(new Load(false, false, 1, 0), mayRaise));
     }
   }
 
@@ -158,9 +177,10 @@ public final class SearchesFirst implements AutoCloseable {
             + compiling
             + ran.getOrDefault(Kind.COMPACTION, 0.0);
     return period.all() == 0
-        ? new Load(false, 0, compilerSeconds)
+        ? new Load(false, false, 0, compilerSeconds)
         : new Load(
             spareTime.hasRoomAfter(spare / seconds),
+            ampleTime.hasRoomAfter(spare / seconds),
             ran.getOrDefault(Kind.QUERY, 0.0) / period.all(),
             compilerSeconds);
   }

@@ -6,19 +6,23 @@ package io.freshet.runtime.system;
  * give way ever more seldom, or it would get only half of its share.
  */
 final class SpareTime {
-  private static final double LEAST_SPARE_CORES = 0.25;
   private static final int MOST_PERIODS_BETWEEN_TRIES = 16;
 
+  private final double leastSpareCores;
   private int periodsBetweenTries;
   private int periodsLeft;
+
+  SpareTime(double leastSpareCores) {
+    this.leastSpareCores = leastSpareCores;
+  }
 
   /**
    * @param spareCores how many were idle in the last period, or did the work that gives way
    */
   boolean hasRoomAfter(double spareCores) {
     if (periodsLeft > 0) {
-      periodsLeft = periodsLeft == 1 && spareCores < LEAST_SPARE_CORES ? 1 : periodsLeft - 1;
-    } else if (spareCores < LEAST_SPARE_CORES) {
+      periodsLeft = periodsLeft == 1 && spareCores < leastSpareCores ? 1 : periodsLeft - 1;
+    } else if (spareCores < leastSpareCores) {
       periodsBetweenTries = Math.clamp(2L * periodsBetweenTries, 1, MOST_PERIODS_BETWEEN_TRIES);
       periodsLeft = periodsBetweenTries;
     } else {

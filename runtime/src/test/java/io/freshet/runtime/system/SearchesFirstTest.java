@@ -16,19 +16,30 @@ import org.junit.jupiter.api.Test;
 class SearchesFirstTest {
   @Test
   void upkeepAndTheCompilerGiveWayOnlyWhileThereIsTimeToSpare() {
-    assertThat(choose(new Load(true, 0.3, 0), true))
+    assertThat(choose(new Load(true, true, 0.3, 0), true))
         .containsEntry(COMPILER, ThreadPriority.IDLE)
         .containsEntry(COMPACTION, ThreadPriority.IDLE)
         .containsEntry(QUERY, ThreadPriority.BRISK);
-    assertThat(choose(new Load(false, 0.1, 0), true))
-        .containsEntry(COMPILER, ThreadPriority.USUAL)
+    assertThat(choose(new Load(false, false, 0.1, 0), true))
+        .containsEntry(COMPILER, ThreadPriority.STEADY)
         .containsEntry(COMPACTION, ThreadPriority.UPKEEP)
         .containsEntry(QUERY, ThreadPriority.BRISK);
   }
 
   @Test
+  void aColdCompilerGivesWayOnlyWithAmpleRoom() {
+    assertThat(choose(new Load(true, false, 0.3, 10), true))
+        .containsEntry(COMPILER, ThreadPriority.STEADY)
+        .containsEntry(QUERY, ThreadPriority.BRISK);
+    assertThat(choose(new Load(true, false, 0.3, 60), true))
+        .containsEntry(COMPILER, ThreadPriority.IDLE);
+    assertThat(choose(new Load(false, false, 0.3, 60), true))
+        .containsEntry(COMPILER, ThreadPriority.USUAL);
+  }
+
+  @Test
   void onCoresThatStayFullTheCompilerKeepsItsShareNearlyAllTheTime() {
-    SpareTime time = new SpareTime();
+    SpareTime time = new SpareTime(SearchesFirst.LEAST_SPARE_CORES);
     boolean givesWay = true;
     int periodsGivenWay = 0;
     for (int period = 0; period < 200; period++) {
@@ -45,21 +56,25 @@ class SearchesFirstTest {
   @Test
   void theQuickCompilerIsNeverBehindTheThreadsThatWaitForItsCode() {
     for (Load load :
-        List.of(new Load(true, 0, 0), new Load(false, 0.1, 0), new Load(false, 1, 60))) {
+        List.of(
+            new Load(true, true, 0, 0),
+            new Load(false, false, 0.1, 0),
+            new Load(false, false, 1, 60))) {
       assertThat(choose(load, true)).containsEntry(QUICK_COMPILER, ThreadPriority.URGENT);
     }
   }
 
   @Test
   void aFloodOfSearchesLosesItsPrecedence() {
-    assertThat(choose(new Load(false, 0.4, 0), true)).containsEntry(QUERY, ThreadPriority.USUAL);
+    assertThat(choose(new Load(false, false, 0.4, 0), true))
+        .containsEntry(QUERY, ThreadPriority.USUAL);
   }
 
   @Test
   void aStepThatCannotBeTakenBackSparesAColdOrFullNode() {
-    assertThat(choose(new Load(true, 0.3, 5), false)).isEmpty();
-    assertThat(choose(new Load(false, 0.3, 30), false)).isEmpty();
-    assertThat(choose(new Load(true, 0.3, 30), false))
+    assertThat(choose(new Load(true, true, 0.3, 5), false)).isEmpty();
+    assertThat(choose(new Load(false, false, 0.3, 30), false)).isEmpty();
+    assertThat(choose(new Load(true, true, 0.3, 30), false))
         .hasSize(1)
         .containsEntry(COMPILER, ThreadPriority.MODEST);
   }
