@@ -60,6 +60,7 @@ final class OpenQuery<T> {
   private boolean isTurnedDown;
   private long beganNanos;
   private long nanosUntilAttempt;
+  private long nanosUntilFirstAttempt = Long.MAX_VALUE;
   private Supplier<CompletableFuture<FoundCut>> read;
 
   /** What to report if the deadline comes now. */
@@ -260,7 +261,9 @@ final class OpenQuery<T> {
     }
     isRanking = true;
     nanosUntilAttempt = loop.nanoTime() - beganNanos;
-    work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls))
+    nanosUntilFirstAttempt = Math.min(nanosUntilFirstAttempt, nanosUntilAttempt);
+    long earlierNanos = nanosUntilAttempt - nanosUntilFirstAttempt;
+    work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls, true, earlierNanos))
         .whenComplete((answer, failure) ->
             found
                 .confirmed()

@@ -173,7 +173,8 @@ final class SearchBatches {
         member.answer().whenComplete((_, _) -> left());
       }
       boolean mayDetour = members.stream().anyMatch(member -> member.attempt().mayDetour());
-      Attempt attempt = new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour);
+      Attempt attempt =
+          new Attempt(first.map(), first.cut(), deadline, failures, calls, mayDetour, 0);
       if (members.getFirst().search() == null) {
         fetch(attempt, shards);
         return;

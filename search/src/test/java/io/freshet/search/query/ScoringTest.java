@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Scores on seven nodes, none of which has all shards. */
@@ -178,6 +180,23 @@ class ScoringTest {
       cluster.search("{'q':'harbour'}");
     }
     assertThat(cluster.search("{'q':'harbour'}").has("provisional_scores")).isFalse();
+  }
+
+  /** The changes outrun each table while it is made, and replicas forget a cut in that time. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 120, 200, 400})
+  void aSearchWaitsThreeSecondsInAllThoughEveryTableComesTooLate(int millisOfACall) {
+    add("old", 40, "harbour");
+    cluster.tables.slowerByMillis = millisOfACall;
+    List<CompletableFuture<SearchResult>> searches = new ArrayList<>();
+    for (int tenth = 0; tenth < 41; tenth++) {
+      if (tenth < 7) {
+        searches.add(cluster.nodes.get(tenth).queries.search(json("{'q':'harbour'}")));
+      }
+      add("new", 100, "lights");
+      cluster.world.runFor(Duration.ofMillis(100));
+    }
+    assertThat(searches).allMatch(found -> found.isDone() && found.join().hits().size() == 10);
   }
 
   @Test

@@ -24,6 +24,7 @@ final class SharedTables {
   final List<StoredTable> history = new ArrayList<>();
 
   boolean isDown;
+  int slowerByMillis;
   int calls;
   private long lastRevision;
   private final Map<String, Metadata.Entry> entries = new TreeMap<>();
@@ -70,7 +71,8 @@ final class SharedTables {
   Metadata seenFrom(Loop loop) {
     return new Metadata() {
       private CompletableFuture<Void> delay() {
-        return Futures.delay(loop, Duration.ofMillis(1 + loop.random().nextInt(3)));
+        return Futures.delay(
+            loop, Duration.ofMillis(slowerByMillis + 1 + loop.random().nextInt(3)));
       }
 
       private <T> CompletableFuture<T> later(Supplier<T> answer) {

@@ -11,6 +11,7 @@ import io.freshet.search.query.wire.ShardCut;
  * @param cut read after the query arrived
  * @param deadlineNanos on the loop's clock
  * @param mayDetour whether a node that does not answer may be asked through another
+ * @param earlierNanos the time since the query's first attempt began
  */
 public record Attempt(
     ClusterMap map,
@@ -18,15 +19,16 @@ public record Attempt(
     long deadlineNanos,
     int earlierFailures,
     OpenCalls calls,
-    boolean mayDetour) {
+    boolean mayDetour,
+    long earlierNanos) {
   public Attempt(
       ClusterMap map, Cut cut, long deadlineNanos, int earlierFailures, OpenCalls calls) {
-    this(map, cut, deadlineNanos, earlierFailures, calls, true);
+    this(map, cut, deadlineNanos, earlierFailures, calls, true, 0);
   }
 
   /** For a hub whose gateway can still turn to another, which is the shorter way round. */
   public Attempt withoutDetours() {
-    return new Attempt(map, cut, deadlineNanos, earlierFailures, calls, false);
+    return new Attempt(map, cut, deadlineNanos, earlierFailures, calls, false, earlierNanos);
   }
 
   /** The index that serves under this attempt's map. */

@@ -142,6 +142,14 @@ public final class WordTables {
   }
 
   private CompletableFuture<Choice> at(Attempt attempt) {
+    return at(attempt, loop.nanoTime() - attempt.earlierNanos());
+  }
+
+  /**
+   * @param sinceNanos when the search first asked. One patience covers all its renewals and
+   *     attempts
+   */
+  private CompletableFuture<Choice> at(Attempt attempt, long sinceNanos) {
     long age = attempt.cut().sum();
     boolean isDue = isNextDue(age, attempt.index());
     // A later index's table only stands in: other gateways may not have it yet.
@@ -162,7 +170,7 @@ public final class WordTables {
       }
     }
     return isDue
-        ? await(attempt)
+        ? await(attempt, sinceNanos)
         : failedFuture(new ShardsUnansweredException("the cut is older than its word statistics"));
   }
 
@@ -176,13 +184,11 @@ public final class WordTables {
   }
 
   /** Searches go on without the control group, so in the end the last table will do. */
-  private CompletableFuture<Choice> await(Attempt attempt) {
+  private CompletableFuture<Choice> await(Attempt attempt, long sinceNanos) {
     long now = loop.nanoTime();
     boolean isTrying = renewal != null || (isFailing && now - failedNanos < PATIENCE.toNanos());
-    long patience =
-        Math.min(
-            PATIENCE.toNanos() - (isTrying ? now - tryingSinceNanos : 0),
-            (attempt.deadlineNanos() - now) / 4 * 3);
+    long waited = Math.max(now - sinceNanos, isTrying ? now - tryingSinceNanos : 0);
+    long patience = Math.min(PATIENCE.toNanos() - waited, (attempt.deadlineNanos() - now) / 4 * 3);
     Choice lastResort =
         new Choice(
             held.isEmpty() ? WordTable.EMPTY : held.lastEntry().getValue().table,
@@ -203,7 +209,7 @@ public final class WordTables {
                 new ShardsUnansweredException(
                     "no word statistics: " + Futures.cause(failure).getMessage()));
           } else if (!choice.isDone()) {
-            Futures.forward(at(attempt), choice);
+            Futures.forward(at(attempt, sinceNanos), choice);
           }
         });
     return choice;
