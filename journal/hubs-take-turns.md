@@ -88,6 +88,8 @@ A caller adds six times that to the time of its own recent calls, and asks unuse
 
 ## What is left, and the traps
 
+This list is as it stood then. [The next entry](sharing-a-fleet.md) mends its first two points, and removes the gateways' own fetches.
+
 - **A frozen zone fails `uneven` wherever there are relays. Mend this first.** With seed 1, 1,119 searches were refused in 3 s on 123 nodes, and 5,987 failed on 300. The slowest took 2.2 and 2.5 s, against a limit of 1.5. No answer was wrong, and 78 nodes pass.
   The earlier design [passed on 192 nodes](searches-in-a-fault.md), so this is probably a step back. On 123 nodes the hubs refused, after calls to some shards had grown to 200 to 400 ms.
   Three guesses are untested. Hubs and relays now lie on many more shards, also on those that have no core to spare without a zone. Hundreds of relays must each find the frozen nodes. And a hedge for a relay costs all its calls, which the budget cannot pay for a third of the relays.

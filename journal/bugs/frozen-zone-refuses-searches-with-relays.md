@@ -1,26 +1,27 @@
 # frozen-zone-refuses-searches-with-relays
 
-Status: open
+Status: fixed
 Rank: 3
 
-While a zone is frozen, a fleet that is large enough for relays refuses searches for about 3 s, and answers others after over 2 s.
+While a zone was frozen, a fleet that is large enough for relays refused searches, and answered others after over 2 s.
 
 ## Who found it, and how it showed
 
-The model that redesigned a fleet's searches, in the simulator. On 123 nodes 1,119 searches were refused, and on 300 nodes 5,987 failed. No answer was wrong. The earlier design passed on 192 nodes, and fleets without relays pass.
+The model that redesigned a fleet's searches, in the simulator. On 123 nodes 1,119 searches were refused, and on 300 nodes 5,987 failed. On 291 real machines 42,000 were refused. No answer was wrong.
 
 ## The cause
 
-It is not known. [Hubs take turns](../hubs-take-turns.md#what-is-left-and-the-traps) has three guesses.
+Without the zone, some shards were nearly full. All callers chose the same one of their two replicas. Their relays were late and so were hedged, which doubled those shards' work.
+Hubs then sent further batches out of turn, and their limits fell.
 
 ## The fix
 
-None yet.
+Replicas share by capacity, only a silent relay is hedged, and a slow hub keeps to its turns. [The journal](../sharing-a-fleet.md) has each step's figures.
 
 ## The test
 
-`bin/freshet simulate --scenario uneven --nodes 123`, with seed 1, which is expected to fail.
+`BusyHostsTest.aFleetWithRelaysAnswersEverySearchWhileAZoneIsFrozen`, which is `bin/freshet simulate --scenario uneven --nodes 123` with seed 1. Its slowest search now takes 672 ms.
 
 ## The cost
 
-None yet.
+A stalled relay is hedged a round trip or two later than before.

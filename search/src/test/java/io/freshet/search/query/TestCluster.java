@@ -431,6 +431,20 @@ final class TestCluster implements AutoCloseable, ClusterView {
     commit(records.values().stream().filter(record -> map.shardOf(record.id()) == child).toList());
   }
 
+  /** As during an upgrade. Call it after every other change of the map. */
+  void stayAtLevel(int level) {
+    map =
+        new ClusterMap(
+            map.version() + 1,
+            "test",
+            map.nodes(),
+            map.sharding(),
+            CONFIGURATION,
+            new TreeMap<>(),
+            List.of(),
+            level);
+  }
+
   void configure(Configuration next) {
     map =
         new ClusterMap(map.version() + 1, "test", map.nodes(), map.shards(), next, new TreeMap<>());

@@ -4,8 +4,10 @@ import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.model.ItemRecord;
+import io.freshet.runtime.level.Release;
 import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryRequest;
+import io.freshet.search.query.wire.RelayedReplies;
 import io.freshet.simulation.Network;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -158,6 +161,31 @@ class TreeTest {
     assertThat(struck[0]).isTrue();
     assertThat(cluster.world.now().minus(began)).isLessThan(Duration.ofMillis(30));
     assertThat(page).isEqualTo(cluster.search("{'sort':['counts.rank:desc'],'count':true}"));
+  }
+
+  @Test
+  void facetsTravelAsSumsOnlyOnceEveryNodeKnowsThem() {
+    start(1);
+    String request =
+        "{'sort':['counts.rank:desc'],'count':true,'facets':['catalog.category','tags.tags']}";
+    JsonNode summed = cluster.search(request);
+    assertThat(relayedFacets()).isBetween((long) RELAYS, 2L * RELAYS);
+    sent.clear();
+
+    cluster.stayAtLevel(Release.LEVEL_06);
+
+    assertThat(cluster.search(request)).isEqualTo(summed);
+    assertThat(relayedFacets()).isEqualTo(SHARDS);
+  }
+
+  private long relayedFacets() {
+    return sent.stream()
+        .flatMap(message ->
+            message.body() instanceof RelayedReplies relayed
+                ? relayed.getRepliesList().stream()
+                : Stream.empty())
+        .filter(reply -> reply.getFacetsCount() > 0)
+        .count();
   }
 
   private static float[] vector(Random dice) {

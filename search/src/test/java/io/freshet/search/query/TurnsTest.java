@@ -3,8 +3,10 @@ package io.freshet.search.query;
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import com.google.common.math.Quantiles;
 import io.freshet.runtime.NodeId;
 import io.freshet.runtime.rpc.Header;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
@@ -87,6 +90,46 @@ class TurnsTest {
 
     assertThat(sum(meters -> meters.counter("freshet.query.batches").count()) - before)
         .isBetween(200.0, 300.0);
+  }
+
+  @Test
+  void slowBatchesAreNotJoinedByOthersOutOfTurn() {
+    settle();
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(120));
+    // Most searches now come too late for their turn.
+    cluster
+        .world
+        .network()
+        .setConditions(Conditions.HEALTHY.withDelay(Duration.ofMillis(1), Duration.ofMillis(20)));
+    searchForASecond();
+    double before = sum(meters -> meters.counter("freshet.query.batches").count());
+    Duration began = cluster.world.now();
+
+    searchForASecond();
+
+    double batches = sum(meters -> meters.counter("freshet.query.batches").count()) - before;
+    assertThat(batches).isLessThan(cluster.world.now().minus(began).toMillis() / 4.0);
+  }
+
+  @Test
+  void idleHubsKeepInTouchWithEveryReplica() {
+    settle();
+    Set<NodeId> hubs = Set.copyOf(handed.elementSet());
+    cluster.world.runFor(Duration.ofMinutes(1));
+    SetMultimap<NodeId, NodeId> probed = HashMultimap.create();
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          if (TestCluster.isProbe(message)) {
+            probed.put(message.from(), message.to());
+          }
+        });
+
+    cluster.world.runFor(Duration.ofSeconds(25));
+
+    assertThat(hubs)
+        .allSatisfy(hub -> assertThat(probed.get(hub)).hasSizeGreaterThanOrEqualTo(2 * SHARDS - 1));
   }
 
   @Test

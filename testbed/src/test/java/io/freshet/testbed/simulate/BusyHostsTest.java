@@ -2,6 +2,7 @@ package io.freshet.testbed.simulate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,5 +21,15 @@ class BusyHostsTest {
     assertThat(period.median()).isLessThan(50);
     assertThat(period.p99()).isLessThan(130);
     assertThat(period.messagesASearch()).isLessThan(8);
+  }
+
+  @Test
+  void coldMachinesRefuseNoSearch() {
+    assertThat(new Trial(Scenario.COLD_HOSTS, 75, 2).run().violation()).isNull();
+  }
+
+  @Test
+  void aFleetWithRelaysAnswersEverySearchWhileAZoneIsFrozen() {
+    assertThat(new Trial(Scenario.UNEVEN, 123, 1).run().violation()).isNull();
   }
 }

@@ -59,7 +59,8 @@ public final class SearchAdmission {
 
   /**
    * All hubs together may have open what one core of each shard ranks in this time. A hub gets its
-   * searches in bursts, and those that found no turn would wait a whole period.
+   * searches in bursts, and those that found no turn would wait a whole period. Costly kinds, and
+   * those without an answer yet, get a fraction of it.
    */
   private static final Duration WORK_OF_A_BURST = Duration.ofMillis(1500);
 
@@ -495,7 +496,8 @@ public final class SearchAdmission {
       work += one.endedIn(PROVED_BY_A_HUB, now) * one.workNanos();
     }
     double proved = Math.min(searches, TIMES_AS_HEAVY * work / kind.workNanos());
-    double burst = limit.isQueueing() ? 0 : Math.min(LARGEST_BURST, burstNanos / kind.workNanos());
+    double room = kind.isCostly(width) ? burstNanos / TIMES_AS_HEAVY : burstNanos;
+    double burst = limit.isQueueing() ? 0 : Math.min(LARGEST_BURST, room / kind.workNanos());
     return Math.max(limit.value(), Math.max(proved, burst));
   }
 

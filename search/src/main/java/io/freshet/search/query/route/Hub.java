@@ -289,12 +289,19 @@ public final class Hub {
           up.add(hub);
         }
       }
+      Predicate<NodeId> isInDoubt =
+          hub -> {
+            Long lostNanos = lostZones.get(zones.get(hub));
+            return lostNanos != null && !(link(hub).isUp() && link(hub).isKnownSince(lostNanos));
+          };
+      // One probe for each search, or hubs that are all slow would get more probes than searches.
+      for (NodeId hub : choices) {
+        if (isInDoubt.test(hub) && link(hub).lookFor()) {
+          break;
+        }
+      }
       List<NodeId> fit = new ArrayList<>(up);
-      fit.removeIf(hub ->
-          link(hub).isAvoided()
-              || missed.contains(hub)
-              || (lostZones.containsKey(zones.get(hub))
-                  && !link(hub).isKnownSince(lostZones.get(zones.get(hub)))));
+      fit.removeIf(isInDoubt.or(missed::contains).or(hub -> link(hub).isAvoided()));
       // So may the zone of a hub that has failed this search, or is keeping it waiting.
       List<String> triedZones = tried.stream().map(hub -> zones.getOrDefault(hub, "")).toList();
       if (!tried.isEmpty() && fit.stream().anyMatch(hub -> !triedZones.contains(zones.get(hub)))) {

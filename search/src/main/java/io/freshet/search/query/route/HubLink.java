@@ -31,9 +31,11 @@ final class HubLink {
   static final Duration MEMORY_OF_LOSSES = Duration.ofSeconds(5);
   private static final int MOST_DOUBLINGS = 4;
 
+  private static final long LONG_WAIT_NANOS = Duration.ofMillis(800).toNanos();
+
   private static final Duration AVOIDED_FOR = Duration.ofSeconds(1);
 
-  private record Call(CompletableFuture<Page> page, Runnable hedge) {}
+  private record Call(CompletableFuture<Page> page, Runnable hedge, long sentNanos) {}
 
   private final NodeId id;
   private final Loop loop;
@@ -70,12 +72,17 @@ final class HubLink {
     this.avoidedUntilNanos = loop.nanoTime();
   }
 
-  /** If it is not, this also finds out whether it has come back. */
   boolean isUp() {
-    if (down && !isAvoided()) {
+    return !down;
+  }
+
+  /** Finds out whether it is there, unless that is under way or was just tried. Says if it does. */
+  boolean lookFor() {
+    boolean due = !probing && !isAvoided();
+    if (due) {
       probe();
     }
-    return !down;
+    return due;
   }
 
   Departures departures() {
@@ -96,13 +103,8 @@ final class HubLink {
     return lostNanos;
   }
 
-  /** Whether it has been heard since then. If not, it is probed. */
   boolean isKnownSince(long nanos) {
-    boolean known = everHeard && heardNanos - nanos > 0;
-    if (!known) {
-      probe();
-    }
-    return known;
+    return everHeard && heardNanos - nanos > 0;
   }
 
   /** Whether it is silent, or has just failed a search that another hub might have answered. */
@@ -123,7 +125,7 @@ final class HubLink {
     long sent = loop.nanoTime();
     CompletableFuture<Page> call =
         rpc.call(id, Hub.SEARCH, search, Duration.ofMillis(search.getTimeoutMillis()));
-    calls.add(new Call(call, hedge));
+    calls.add(new Call(call, hedge, sent));
     if (watch == null) {
       watch = loop.schedule(patience.get(), this::check);
     }
@@ -152,7 +154,10 @@ final class HubLink {
     watch = null;
     calls.removeIf(open -> open.page().isDone());
     if (!calls.isEmpty()) {
-      long left = quietSinceNanos + patience.get().toNanos() - loop.nanoTime();
+      // Searches that have waited long gain little from quick news, and their probes would add up.
+      long waited = Math.min(loop.nanoTime() - calls.getLast().sentNanos(), LONG_WAIT_NANOS);
+      long left =
+          quietSinceNanos + Math.max(patience.get().toNanos(), waited / 2) - loop.nanoTime();
       if (left <= 0) {
         probe();
         long now = loop.nanoTime();

@@ -34,6 +34,7 @@ public final class Timetable {
   private static final int GOLDEN_SECTION = 0x9E3779B9;
 
   private static final int MANY_HUBS = 12;
+  private static final int MOST_RUNNING = 4;
 
   private static final Duration MEMORY = Duration.ofSeconds(5);
 
@@ -82,6 +83,11 @@ public final class Timetable {
   /** While batches are slow, further ones would slow them more, since their packets cost most. */
   public boolean mayLeaveOutOfTurn() {
     return !isOneOfMany() || (running == 0 && !lateness.isBehind());
+  }
+
+  /** A hub that has many batches running lets a turn pass, so that its next batch is larger. */
+  public long nanosOfRest() {
+    return isOneOfMany() && running >= MOST_RUNNING ? lastPeriodNanos : 0;
   }
 
   public boolean hasSeat() {
