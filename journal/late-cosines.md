@@ -26,6 +26,7 @@ It applies to a first page of up to 50 hits by a vector alone, without boosts, o
 ## Results
 
 `SpreadNeighboursTest` requires the same ids and scores both ways, also among 3 to 200 near duplicates. With every record cached, reading them had been 9% of a vector search's CPU on a shard.
+Recall@20 was 0.998 through six nodes with 40,000 items, and 0.987 for one shard of 7.1 million by its codes alone. Each is one run.
 The gain in waiting shows only on machines whose records are on the disk.
 
 ## What is left
