@@ -220,7 +220,7 @@ public final class Warming implements WarmUp, AutoCloseable {
       enter.accept(Warmth.WARMING);
       awaitCopies(copies -> copies.opening() == 0);
       hasOpenedIndexes = true;
-      if (!plan.hasCache() || !(hasRealTraffic() || isSearched.getAsBoolean())) {
+      if (!plan.hasCache() || !hasRealTraffic()) {
         Thread rehearsing = once.get();
         Duration uptime = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
         var _ = rehearsing.join(plan.leftAfter(uptime));
