@@ -36,7 +36,7 @@ Each row is three runs of the second kind, with C1 at -10. The load was heavier 
 | Fewer loop optimisations and less inlining | 36; 26 |
 | Only C1 | 49; 36 |
 
-Deoptimisation was a wrong guess for a restart: the JVM logged 63 in the first minute.
+A node that starts under traffic logged only 63 deoptimisations in its first minute. One that has practised is different: real machines had 87 in their first second of traffic.
 
 ## A shard that had never been searched lacked its filters
 
@@ -57,6 +57,11 @@ After two minutes of rehearsal, 75 machines still refused 3,351 searches in thei
 So a fleet that has had no real searches now practises as a whole (`ClusterPractice`): 20 s of made-up searches through the real gateways, hubs and relays, after a start and at the end of a load.
 Release 0.5.0 removed such searches because they ran all through a load and slowed it. These begin when the cut has stopped growing, which every gateway sees without a message.
 A closed load practises while its files are shipped, and stays closed for 15 s of that. Each gateway has one search open at a time, so a cold fleet sets the pace.
+
+**It did not end the refusals after a load.** On 75 machines every made-up search was answered, yet a minute later the first 10 s of real traffic had 11,000 refused, and the slowest took 2.7 s. Three nodes needed 100 to 190 ms a call.
+After a restart with the practice, with traffic from 70 s on, none was refused, and the slowest of the first second took 1.9 s. After a kill of all under traffic, the promises held again after about 55 s and refusals ended at about 60 s, against a must of 45.
+
+That run also showed that two minutes of rehearsal beside the load took it from 22,000 to 9,000 items a second a shard. That rehearsal is deleted.
 
 The rehearsal of 25 s for a fleet that starts together is gone. It takes 9 s as elsewhere, and a node that has real traffic leaves it out, since it only took cores from that traffic.
 
@@ -84,7 +89,20 @@ Together that was 0.8 s of CPU on the main thread. The key is now read once by V
 A node said ready after 30 s of waiting for its copies, so a rolling restart went on while a shard was short of one. It now also waits, without a limit, for each staging or search copy whose shard a ready node holds.
 If no ready node holds the shard, waiting helps nobody, and a whole cluster could else stay unready for good. The node takes every request meanwhile, since a gateway needs no copy.
 
+## Starts and floods, on a crowded machine
+
+One node of two cores held five million items, with TLS. The machine's load average was about 100, so these are rough.
+
+| | Result |
+|---|---|
+| Killed, until it answers | 6.4 to 9.7 s in eight starts, of which the index took 3.8 to 6.9 |
+| One key sends searches of 100 words over 96 connections: the other key's p99, twice | 15 to 66 ms, and 13 to 25 ms. None of its searches failed. None of the flood's was answered |
+| 8,000 new TLS connections from `wrk`, once | Freshness p99 2.0 s. The generator's own handshakes limited the flood, so the share of the capacity is not known |
+
+In that flood, a write on an old connection waited 1.7 s, as thousands of connections sent their first request together. One event loop reads its ready sockets in turn, so only a second loop for a crowd's connections would end that.
+
 ## What comes next, and the traps
 
+- After a load, a restart's saved filters are missing. The likeliest cause of the slow nodes is the ranges, which are neither guessed nor practised. Profile the first five seconds of a real node. The practice also reaches few of the copies that open last.
 - A saturated cold node gives C2 a twentieth of a core, so it recovers only if C1's code can bear the load. That code costs about 1.5 times as much.
 - Check a trial's warm load before its variants. One core does not bear 700 searches a second through hubs.

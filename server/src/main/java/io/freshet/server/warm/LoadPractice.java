@@ -9,15 +9,13 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * Searches a node's own shards now and then while a long load fills them, and after any load while
  * the node is idle. A rehearsal on an empty cluster never meets a large index, so the code for one
- * would else be compiled under real searches. These pass neither HTTP nor other nodes, so it also
- * asks for one more rehearsal.
+ * would else be compiled under real searches.
  */
 final class LoadPractice {
   /** In the life of the process. The JVM compiles a method fully after about half as many calls. */
@@ -34,24 +32,13 @@ final class LoadPractice {
 
   private static final double IDLE_CORES = 0.4;
 
-  /** The heap that must be free, since a load may leave a rehearsal none. */
-  private static final long ROOM_TO_REHEARSE = 768 << 20;
-
   private final Supplier<Served> largest;
   private Backend backend;
   private Supplier<Loading> loading;
 
   private final BooleanSupplier isSearched;
-  private final Consumer<BooleanSupplier> rehearse;
-  private boolean needsRehearsal = true;
-  private volatile boolean isInALongLoad;
 
-  /**
-   * @param rehearse starts a rehearsal, and is told when that must end
-   */
-  LoadPractice(
-      Supplier<Served> largest, BooleanSupplier isSearched, Consumer<BooleanSupplier> rehearse) {
-    this.rehearse = rehearse;
+  LoadPractice(Supplier<Served> largest, BooleanSupplier isSearched) {
     this.isSearched = isSearched;
     this.largest = largest;
     follow();
@@ -75,7 +62,6 @@ final class LoadPractice {
           .flatMap(own -> backend.attempt(backend.staging().status(own)).join())
           .map(Staging.ShardStatus::items)
           .ifPresentOrElse(load::saw, load::sawNothing);
-      rehearseOnceInALongLoad(load);
       long began = System.nanoTime();
       long cpuBefore = Warming.cpuNanos();
       boolean hasJustOpened = false;
@@ -101,18 +87,6 @@ final class LoadPractice {
       Thread.sleep(BETWEEN_LOOKS_FOR_A_COPY);
     } while (ownShard().isEmpty() && System.nanoTime() - end < 0);
     return ownShard().isPresent();
-  }
-
-  private void rehearseOnceInALongLoad(LoadWatch load) {
-    isInALongLoad = load.isInALongLoad();
-    Runtime jvm = Runtime.getRuntime();
-    if (needsRehearsal
-        && isInALongLoad
-        && !isSearched.getAsBoolean()
-        && jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory() > ROOM_TO_REHEARSE) {
-      needsRehearsal = false;
-      rehearse.accept(() -> !isInALongLoad || isSearched.getAsBoolean());
-    }
   }
 
   private int searchUntilNextLook(Sample sample, boolean isGrowing) throws InterruptedException {

@@ -57,34 +57,20 @@ final class Rehearsal {
   /** Each reads the cut, and a whole fleet may start at once. */
   private static final Duration BETWEEN_REAL_WAVES = Duration.ofMillis(15);
 
-  /** How long each sender rests after a request, which leaves the compiler and real work time. */
-  enum Pace {
-    AT_THE_START(1),
-    BESIDE_A_LOAD(3);
-
-    private final int timesAsLong;
-
-    Pace(int timesAsLong) {
-      this.timesAsLong = timesAsLong;
-    }
-  }
-
   /** The requests that succeeded. */
   record Tally(long writes, long searches, long reads, long realSearches) {}
 
   private final Sample sample;
   private final Backend real;
   private final Supplier<Loading> loading;
-  private final Pace pace;
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong searches = new AtomicLong();
   private final AtomicLong realSearches = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private volatile boolean over;
 
-  Rehearsal(Sample sample, Backend real, Supplier<Loading> loading, Pace pace) {
+  Rehearsal(Sample sample, Backend real, Supplier<Loading> loading) {
     this.loading = loading;
-    this.pace = pace;
     this.sample = sample;
     this.real = real;
   }
@@ -177,7 +163,10 @@ final class Rehearsal {
     };
   }
 
-  /** Sends one request after another. They fail while either cluster is still starting. */
+  /**
+   * Sends one request after another, and rests as long as each took, which leaves the compiler
+   * time. They fail while either cluster is still starting.
+   */
   private void repeat(ExecutorService actors, Callable<?> request) {
     var _ =
         actors.submit(() -> {
@@ -186,7 +175,7 @@ final class Rehearsal {
               long sent = System.nanoTime();
               request.call();
               TimeUnit.NANOSECONDS.sleep(
-                  pace.timesAsLong * Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
+                  Math.min(System.nanoTime() - sent, LONGEST_REST.toNanos()));
             } catch (Exception e) {
               LOG.debug("A made-up request failed", e);
               Thread.sleep(AFTER_FAILURE);

@@ -67,11 +67,6 @@ public final class Warming implements WarmUp, AutoCloseable {
   /** Code that is not compiled yet answers so many in time, beside a rehearsal. */
   private static final int REQUESTS_A_SECOND_WHILE_WARMING = 100;
 
-  private static final Duration LONGEST_BESIDE_A_LOAD = Duration.ofMinutes(2);
-
-  /** A fleet takes the longer time all the same, since each search waits for its coldest node. */
-  private static final Duration LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE = Duration.ofSeconds(20);
-
   /**
    * How long a node rehearses, and with what.
    *
@@ -200,7 +195,7 @@ public final class Warming implements WarmUp, AutoCloseable {
         "This node takes requests now, {}",
         whole ? "and the cluster answers" : "although a part of the cluster does not answer");
     if (plan.longest().isPositive()) {
-      stayWarm(plan);
+      stayWarm();
     }
   }
 
@@ -276,14 +271,14 @@ public final class Warming implements WarmUp, AutoCloseable {
     return !withTheCluster.holdsOpening(collection);
   }
 
-  private void stayWarm(Plan plan) throws InterruptedException {
+  private void stayWarm() throws InterruptedException {
     ExecutorService beside =
         Executors.newCachedThreadPool(
             Thread.ofPlatform().name("freshet-practice").daemon().factory());
     try {
       var _ =
           beside.submit(() -> {
-            new LoadPractice(this::largest, isSearched, ends -> rehearseAgain(plan, ends)).run();
+            new LoadPractice(this::largest, isSearched).run();
             return true;
           });
       var _ =
@@ -308,32 +303,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   private void rehearseAtTheStart(Plan plan, BooleanSupplier timeIsUp) {
     long mostCpuNanos = isLarge() ? Long.MAX_VALUE : cpuNanos() + CPU_IN_A_SMALL_CLUSTER.toNanos();
     tryToRehearse(
-        plan,
-        this::sample,
-        Rehearsal.Pace.AT_THE_START,
-        () -> timeIsUp.getAsBoolean() || cpuNanos() > mostCpuNanos || hasRealTraffic());
-  }
-
-  /**
-   * The first rehearsal was too short for the code that runs once a request, and a long load has
-   * the time. It takes no real rows, since an erasure might end before it does.
-   */
-  private void rehearseAgain(Plan plan, BooleanSupplier mustEnd) {
-    Thread first = rehearsal;
-    if (first == null || !first.isAlive()) {
-      Duration longest =
-          plan.hasCache() && Understudy.Shape.like(backend.view().map()) == Understudy.Shape.SMALL
-              ? LONGEST_BESIDE_A_LOAD_WITH_THE_CACHE
-              : LONGEST_BESIDE_A_LOAD;
-      long end = System.nanoTime() + longest.toNanos();
-      var _ =
-          startRehearsal(() ->
-              tryToRehearse(
-                  plan,
-                  () -> new Sample(largest().backend().configuration(), List.of()),
-                  Rehearsal.Pace.BESIDE_A_LOAD,
-                  () -> mustEnd.getAsBoolean() || System.nanoTime() - end > 0));
-    }
+        plan, () -> timeIsUp.getAsBoolean() || cpuNanos() > mostCpuNanos || hasRealTraffic());
   }
 
   private Thread startRehearsal(Runnable work) {
@@ -343,8 +313,7 @@ public final class Warming implements WarmUp, AutoCloseable {
   }
 
   /** A rehearsal that fails costs only speed. */
-  private void tryToRehearse(
-      Plan plan, Supplier<Sample> sample, Rehearsal.Pace pace, BooleanSupplier mustEnd) {
+  private void tryToRehearse(Plan plan, BooleanSupplier mustEnd) {
     LOG.info("This node begins to rehearse");
     long started = System.nanoTime();
     try {
@@ -353,7 +322,7 @@ public final class Warming implements WarmUp, AutoCloseable {
       }
       Served largest = largest();
       Rehearsal.Tally tally =
-          new Rehearsal(sample.get(), largest.backend(), largest.loading(), pace)
+          new Rehearsal(sample(), largest.backend(), largest.loading())
               .run(plan.folder(), plan.credentials(), () -> closed || mustEnd.getAsBoolean());
 
       LOG.info(
