@@ -44,6 +44,7 @@ All figures are simulated, and each is one run. Any change of the code gives a s
 | Both, with 30 hubs in place of 20 | 0 | 323; 1,969 |
 | Rules 3 to 6, but a relay is hedged at once unless its range was late the last time | 219 | 451; 1,915 |
 | **All** | **0** | **89; 672** |
+| With fewer probes, and hubs that skip a turn while four batches run | 0 | 130; 1,022 |
 
 | `cold-hosts`, 75 nodes, six seconds | Failed | Median in each half, ms |
 |---|---|---|
@@ -60,7 +61,21 @@ At 10,000 searches a second on 75 nodes, the median and p99 were 92 and 175 ms b
 **On 291 real machines,** with only the first forms of rules 1, 2 and 7, hubs that fetched through relays took 52 and 98 ms. Gateways that fetched for themselves took 55 to 62 and 118 to 127, on ten more cores. The simulator had said the opposite. `891a1353` is the last design that has those fetches.
 Shares against the old choice made no difference there, since ranking was cheap.
 
+## At the full size
 
+`busy-hosts` at 5,000 searches a second, for three seconds. No search failed, and every page was checked. The musts are 70 and 150 ms, so **the median is missed.**
+
+| Nodes, seed | Median; p99, ms | Ranking; fetch | Messages a search | At the busiest node, a second |
+|---|---|---|---|---|
+| 384, 11 | 81; 157 | 38; 26 | 20 | 2,400 |
+| 384, 13, on the last build | 72; 135 | 35; 23 | 23 | 2,700 |
+| 384, 11, with slots of 2.7 ms and hedges at 1.5 times the median | 73; 145 | 34; 24 | 27 | 3,300 |
+| 384, 11, with those hedges and fewer hubs passed over | 75; 150 | 36; 25 | 23 | 2,700 |
+| 1,000, 12 | 87; 151 | 42; 26 | 46 | 3,300 |
+
+Neither variant was kept, since a packet costs real machines more than simulated ones. The gateways' own fetches had given 64 to 66 ms here, on other seeds and with 38 messages.
+
+At 0.6.0's level, 123 nodes answered every search for the first two seconds of a frozen zone, the slowest in 898 ms. The run then ended on the check of deleted items' remains, which seems to assume 0.7.0's level. No real node of 0.6.0 took part.
 
 ## What failed, and wrong guesses
 
@@ -74,6 +89,7 @@ Shares against the old choice made no difference there, since ranking was cheap.
 ## What it costs, and what is left
 
 - In a tenfold flood on 24 nodes, the slowest answer took 3.9 s against 1.5, at the same rate of answers. That was measured before the excuse was tied to not refusing.
+- A fleet that starts ten times too slow [sends more messages than it did](bugs/cold-fleet-multiplies-messages.md).
 - Sockets and TLS stay on the loop. A real hub's loop ran for at most half a core, and its profile has no hot spot.
 - A hub that gateways pass over leaves a gap, and the next one gets a double batch. At 384 nodes a quarter of the turns go unused.
 - A cold hub can still hold a few searches for 2 to 3 s, and a young cluster's hub can wait 3 s for word statistics while the control group has no leader.

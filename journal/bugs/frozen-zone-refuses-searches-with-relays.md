@@ -20,7 +20,7 @@ Replicas share by capacity, only a silent relay is hedged, and a slow hub keeps 
 
 ## The test
 
-`BusyHostsTest.aFleetWithRelaysAnswersEverySearchWhileAZoneIsFrozen`, which is `bin/freshet simulate --scenario uneven --nodes 123` with seed 1. Its slowest search now takes 672 ms.
+`BusyHostsTest.aFleetWithRelaysAnswersEverySearchWhileAZoneIsFrozen`, which is `bin/freshet simulate --scenario uneven --nodes 123` with seed 1. Its slowest search took 0.7 and 1.0 s in two builds.
 
 ## The cost
 
