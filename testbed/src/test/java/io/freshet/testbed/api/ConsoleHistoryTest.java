@@ -32,7 +32,7 @@ class ConsoleHistoryTest {
   private static final String FLEET =
       """
       const status = await (await fetch("v1/status")).json();
-      const ids = Array.from({length: 384}, (_, n) => `node${n}:7500`);
+      const ids = Array.from({length: 384}, (_, n) => `host${n}:7500`);
       Object.assign(status, {
         healthy: true, partial: false, problems: [], warnings: [], items: 9e8, control: {leader: ids[0]},
         nodes: ids.map((id, n) => ({id, zone: `z${n % 3}`, alive: true, roles: []})),
@@ -204,7 +204,7 @@ class ConsoleHistoryTest {
     showFleet("if (ago < 40) point.nodes[0].stalled = 0.8");
     assertThat(browser.texts(".verdict").getFirst())
         .startsWith("A node is slow")
-        .contains("node0:7500 was slow: it stood still for 80%");
+        .contains("host0:7500 was slow: it stood still for 80%");
     assertThat(browser.texts(".cells .warn")).hasSize(1);
   }
 
@@ -222,7 +222,7 @@ class ConsoleHistoryTest {
         """
         if (ago > 100 && ago <= 130) {
           point.source_lag_ms.shop = point.behind_ms.catalog = 1000 * (132 - ago);
-          point.troubles.shop = {node: "node5:7500", state: "retrying", detail: "%s"};
+          point.troubles.shop = {node: "host5:7500", state: "retrying", detail: "%s"};
         }
         """
             .formatted(MARKUP));
@@ -230,7 +230,7 @@ class ConsoleHistoryTest {
     assertThat(browser.texts(".incidents li"))
         .singleElement()
         .asString()
-        .contains("Source shop was 30.0 s behind. On node5:7500 it was retrying: " + MARKUP);
+        .contains("Source shop was 30.0 s behind. On host5:7500 it was retrying: " + MARKUP);
 
     browser.click(".incidents a");
 
