@@ -42,6 +42,10 @@ The price is about 960 classes and members that became public. A program on the 
 **Making a method public can change a stored format.** `Storage.isOutdated` became a getter to Jackson, and would have added `outdated` to every stored epoch.
 A comparison of every class's JSON properties before and after found it, and no other stored class had changed. The method has another name now, and `EpochTest` pins the text.
 
+## The package `execute`
+
+The same program divided `search.query.execute` into seven parts, and made about 250 classes and members public. Only two references ran against their order: a constant, and the cosine, which is now a class of its own.
+
 ## What comes next
 
 - Kafka's formats `values` and `announcements` are the nearest to the small interface. They would need a place in `Row`, and a checkpoint for each partition.

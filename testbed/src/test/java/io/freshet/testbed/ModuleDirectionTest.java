@@ -67,6 +67,15 @@ class ModuleDirectionTest {
   }
 
   @Test
+  void partsOfASearchsExecutionDependOneWay() {
+    slices()
+        .matching("io.freshet.search.query.execute.(*)..")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCT);
+  }
+
+  @Test
   void onlyTheTestbedUsesTheSimulation() {
     noClasses()
         .that()

@@ -1,7 +1,7 @@
 package io.freshet.search.query;
 
 import io.freshet.runtime.DiskWaits;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.wire.Standing;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -4,7 +4,7 @@ import io.freshet.model.ItemRecord;
 import io.freshet.model.config.FieldRef;
 import io.freshet.model.config.Schedule;
 import io.freshet.search.index.IndexFields;
-import io.freshet.search.query.execute.RecordFilter;
+import io.freshet.search.query.execute.filters.RecordFilter;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.Filter;

@@ -3,7 +3,7 @@ package io.freshet.search.query;
 import com.google.common.collect.Lists;
 import io.freshet.search.query.SearchResult.Bucket;
 import io.freshet.search.query.SearchResult.Facet;
-import io.freshet.search.query.execute.Counts;
+import io.freshet.search.query.execute.count.Counts;
 import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;

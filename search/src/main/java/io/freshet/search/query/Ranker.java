@@ -1,7 +1,7 @@
 package io.freshet.search.query;
 
 import io.freshet.search.IndexView;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.Search;
 import io.freshet.search.query.wire.ShardCut;

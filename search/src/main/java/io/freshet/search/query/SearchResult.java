@@ -9,7 +9,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.query.aggregate.Summary;
 import io.freshet.search.query.aggregate.SummaryJson;
-import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.fetch.RecordFetcher;
 import io.freshet.search.query.request.NamedField;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.request.SortKeys;

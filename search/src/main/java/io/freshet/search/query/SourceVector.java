@@ -2,7 +2,7 @@ package io.freshet.search.query;
 
 import com.google.common.primitives.Floats;
 import io.freshet.model.Fields;
-import io.freshet.search.query.execute.RecordFetcher;
+import io.freshet.search.query.execute.fetch.RecordFetcher;
 import io.freshet.search.query.request.SearchRequest;
 import io.freshet.search.query.wire.Fetch;
 import io.freshet.search.query.wire.FetchedItem;

@@ -7,7 +7,7 @@ import io.freshet.model.GeoPoint;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.IndexView;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.QueryReply;
 import java.io.IOException;

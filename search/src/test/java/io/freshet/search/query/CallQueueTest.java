@@ -2,7 +2,7 @@ package io.freshet.search.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.wire.Standing;
 import java.time.Duration;
 import java.util.ArrayDeque;

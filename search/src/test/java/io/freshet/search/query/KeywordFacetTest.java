@@ -6,7 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.memory.MemoryBudget;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;

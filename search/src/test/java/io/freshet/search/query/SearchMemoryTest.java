@@ -9,7 +9,7 @@ import io.freshet.model.config.FieldRef;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.query.aggregate.Summary;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.request.RequestParser;
 import io.freshet.search.query.statistics.WordTable;
 import io.freshet.search.query.wire.Aggregation;

@@ -32,7 +32,7 @@ import io.freshet.search.ShardIndex;
 import io.freshet.search.Views;
 import io.freshet.search.index.SearchView;
 import io.freshet.search.index.ShardIndexes;
-import io.freshet.search.query.execute.RefusedException;
+import io.freshet.search.query.execute.segments.RefusedException;
 import io.freshet.search.query.wire.QueryReply.Refusal;
 import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.search.query.wire.WordCounts;

@@ -6,7 +6,7 @@ import io.freshet.model.Fields;
 import io.freshet.model.ItemRecord;
 import io.freshet.search.IndexView;
 import io.freshet.search.query.Ranker;
-import io.freshet.search.query.execute.Deadline;
+import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.wire.QueryReply;
 import io.freshet.search.query.wire.RankedItem;
 import io.freshet.search.query.wire.Search;

@@ -11,7 +11,7 @@ import io.freshet.model.config.Configuration;
 import io.freshet.model.config.GroupSpec;
 import io.freshet.model.json.RecordWriter;
 import io.freshet.search.index.FirstPasses;
-import io.freshet.search.query.execute.RecordFilter;
+import io.freshet.search.query.execute.filters.RecordFilter;
 import io.freshet.search.query.wire.Filter;
 import io.freshet.server.http.Call;
 import io.freshet.server.http.ErrorCode;

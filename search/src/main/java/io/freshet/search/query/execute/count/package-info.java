@@ -1,0 +1,2 @@
+/** Counts matches, facets and words. */
+package io.freshet.search.query.execute.count;

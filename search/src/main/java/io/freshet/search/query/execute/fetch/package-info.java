@@ -1,0 +1,2 @@
+/** Reads the records of a page's hits, and highlights them. */
+package io.freshet.search.query.execute.fetch;
