@@ -41,4 +41,23 @@ One run of all 383 scripts, on builds from the middle of the work on 0.6.0, gave
 
 A model that wrote none of 0.7.0's eight changed copies has read them, and found their final checks unchanged. `rollback-refused-during-upgrade` now needs a copy too, which patches the launcher's new class path.
 On successive builds of 0.7.0, 229 cases ran, and 219 were right. Two of the others are refusals that are the fix, and two show their bug only with `unchecked: true`. `joining-by-the-page` ended at once, for a reason that nobody has looked at.
-About 210 have not run, among them all of `writes`, `postgres`, `history` and `schema`.
+That script is not among the testers' cases, and could not be found again.
+
+## The rest of the cases on 0.7.0
+
+All 289 cases of these folders then ran, and **282 were right**: `answers`, `disks`, `fetching`, `history`, `inputs`, `known`, `limits`, `members`, `newcomer`, `operator`, `ordinary`, `overload`, `platform`, `postgres`, `record`, `replication`, `reports`, `schema`, `search`, `storage`, `upkeep` and `writes`.
+The first 130 ran on `e2f92bd8`, and the others on `87f8398f` or `2658138c`, without rehearsals or the optimising compiler. Three to five ran at once on four crowded cores. Which folders the earlier 229 came from was not recorded, and the other ten folders did not run this time.
+
+| Case | Result |
+|---|---|
+| `long-texts-on-new-nodes-are-late`, `search-flood-on-new-connections` | Said "BUG", for waits of 13.9 and 9.0 s. They judge times and need idle cores, on which they were not run |
+| `snapshot-starts-over-for-ever`, `late-after-first-load`, `second-index-exhausts-heap` | No verdict. The first two said that they lack cores, and the last could not fill its node |
+| `upgrade-keeps-stale-split-copies`, `older-release-wipes-cluster` | No verdict, since release 0.2.0 had not been built |
+
+These were right as copies, whose final checks are unchanged. No other model has read them.
+
+| Case | The copy's change |
+|---|---|
+| Eleven with a Debezium source | Add `unchecked: true` |
+| `old-export-beats-stream-timed-in-millis` | Also waits until the first read of the takedowns has opened gets |
+| `rollback-refused-during-upgrade` | Patches the launcher's new class path, and gives its stand-in for `Release` the new constants |

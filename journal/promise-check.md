@@ -726,6 +726,33 @@ The leading model, which did write fixes, then ran these once each on `7c3775d8`
 
 The rest of `freshet faults` was not run, and neither was 0.5.0 on starved cores. Folders and backups of 0.1.0 to 0.3.0 were opened only by the test suite.
 
+## The check of 0.7.0
+
+A model that wrote none of the features extended the testers' recorder, which is not part of this repository. All runs were on two to four crowded cores, so they judge no times.
+
+| Promise | How it is judged |
+|---|---|
+| The four promises, `wait_for`, `max_lag_ms` and the marks hold for trees, merged lists and `/es` | Most searches and some gets go one of those ways at random, and are held against the same model as plain ones |
+| Aggregations are read at the hits' cut | Each such search has buckets and sums, which must agree with its hits |
+| Collections stay apart | The load runs in a second collection, while `default` gets the same ids at far higher versions, and a third is made and dropped |
+| Shipped files are whole | Faults strike the middle and the end of a closed load. Nodes are emptied, and so copy stores and indexes as files |
+
+| Build | Cluster | Faults | Lines | Reads | Result |
+|---|---|---|---|---|---|
+| `87f8398f` | 3 nodes, collections, PostgreSQL | 3: kill, freeze, emptied disk | 42,261 | 2,664 | No wrong answer |
+| `2658138c` | 3 nodes, a closed load | 9, with an old disk, a split, a power cut and a kill of all | 74,327 | 6,910 | No wrong answer |
+| `2658138c` | 3 commands with `--processes 2` | 7, of single nodes and of whole commands | 90,799 | 6,900 | No wrong answer |
+| `2658138c` | 8 nodes, hubs and hedges | 6, with short freezes, a cut link and a partition | 93,927 | 7,257 | No wrong answer |
+| `21fcf844` | 3 nodes, collections, PostgreSQL | 8, with a second index, an overload, a lost majority and a power cut of all | 236,402 | 7,852 | **Failed**: a refused atomic write applied a line when it came again after its item's delete. The run was not repeated |
+
+The first and third runs also had [searches by words that failed on healthy nodes](bugs/word-search-waits-for-table-after-table.md).
+Relays need over 40 search nodes, and were not covered. Neither were rehearsals, the ahead-of-time cache, keys or upgrades. No errors were planted to test the extended checker.
+
+Two builds, `e2f92bd8` and `c444e068`, also got copies of one folder of 90,000 items, the same changes and 1,600 random searches. One reply differed, and it said `provisional_scores`.
+
+In a trial of the console in Chromium, a script chose the order and the victims of three faults in secret. The same model, which knew the three kinds, named the slow node, the stalled source and the flooded gateway from the page alone.
+On that build the flood, of 25 times the usual rate, showed only in the chart and the table of nodes, under the verdict "Healthy". The stalled source's line did not say that its server had been silent.
+
 ## What it does not show
 
 - The data is about 11,000 items in most runs, so copies and fan-outs are short. A kill in a transfer follows the log
