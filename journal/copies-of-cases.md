@@ -46,7 +46,7 @@ That script is not among the testers' cases, and could not be found again.
 ## The rest of the cases on 0.7.0
 
 All 289 cases of these folders then ran, and **282 were right**: `answers`, `disks`, `fetching`, `history`, `inputs`, `known`, `limits`, `members`, `newcomer`, `operator`, `ordinary`, `overload`, `platform`, `postgres`, `record`, `replication`, `reports`, `schema`, `search`, `storage`, `upkeep` and `writes`.
-The first 130 ran on `e2f92bd8`, and the others on `87f8398f` or `2658138c`, without rehearsals or the optimising compiler. Three to five ran at once on four crowded cores. Which folders the earlier 229 came from was not recorded, and the other ten folders did not run this time.
+The first 130 ran on `e2f92bd8`, and the others on `87f8398f` or `2658138c`, without rehearsals or the optimising compiler. Three to five ran at once on four crowded cores. Which folders the earlier 229 came from was not recorded, and the other eight folders did not run this time.
 
 | Case | Result |
 |---|---|
