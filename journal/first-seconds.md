@@ -101,6 +101,8 @@ One node of two cores held five million items, with TLS. The machine's load aver
 
 In that flood, a write on an old connection waited 1.7 s, as thousands of connections sent their first request together. One event loop reads its ready sockets in turn, so only a second loop for a crowd's connections would end that.
 
+With seed 6601, 1,000 changes a second and four crowded cores, the faults `wiped-disk`, `rename-column` and `key-flood` passed once each. **`connection-flood` failed:** its slowest change took 5.4 s. `starved-node` had no verdict when it was stopped after 150 s.
+
 ## What comes next, and the traps
 
 - After a load, a restart's saved filters are missing. The likeliest cause of the slow nodes is the ranges, which are neither guessed nor practised. Profile the first five seconds of a real node. The practice also reaches few of the copies that open last.
