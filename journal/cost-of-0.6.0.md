@@ -25,5 +25,5 @@ In the 5 s after the load, freshness reached 4.1 to 7.6 s in both. The newer one
 
 ## At `0c1a4c68`
 
-[The manual](../docs/performance.md#against-release-050) has these runs. Bulk rows came to 0.60 of 0.5.0's, changes to 0.78, searches to 0.99 and the first load to 0.89.
+[The manual](figures-0.6.0.md#against-release-050) has these runs. Bulk rows came to 0.60 of 0.5.0's, changes to 0.78, searches to 0.99 and the first load to 0.89.
 Just after the load, acknowledgements had a p99 of 1.9, 2.1 and 1.4 s, against 0.9, 0.5 and 0.5 s. No turn took over 191 s.

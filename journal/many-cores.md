@@ -1,6 +1,6 @@
 # Many cores
 
-Three nodes of eight cores should do three times the work of three nodes of two. Release 0.4.0 did 1.5 to 1.9 times. **Changes miss that, at 2.1 to 2.8 times. Searches made 3.4 and 2.5 times in [two runs](../docs/performance.md#nodes-of-eight-cores).**
+Three nodes of eight cores should do three times the work of three nodes of two. Release 0.4.0 did 1.5 to 1.9 times. **Changes miss that, at 2.1 to 2.8 times. Searches made 3.4 and 2.5 times in [two runs](figures-0.6.0.md#nodes-of-eight-cores).**
 
 ## What is serial
 

@@ -1,6 +1,6 @@
 # Plain puts, and what bounds the write path
 
-The aims were 1.5 times the changes and the bulk rows of 0.4.0. [The final runs](../docs/performance.md#against-release-040), alternated on a quiet host, gave **1.07 times the changes and 1.51 times the bulk rows**.
+The aims were 1.5 times the changes and the bulk rows of 0.4.0. [The final runs](figures-0.6.0.md#against-release-040), alternated on a quiet host, gave **1.07 times the changes and 1.51 times the bulk rows**.
 In the shorter runs below, changes were about level. Bulk rows were 1.1 to 1.4 times, and [after a later change](#later-trials) 1.6 times on a quiet host, but 1.0 to 1.2 on a busy one.
 
 ## Method

@@ -33,7 +33,7 @@ The terms were compared with those of the uncut run on 262,000 real runs and 2 m
 
 ## On a cluster
 
-[The runs](../docs/performance.md#long-texts) were too short and the host too uneven to show a gain flat out. The long mix, which hardly changed, varied from 17,000 to 26,000 changes a second.
+[The runs](figures-0.6.0.md#long-texts) were too short and the host too uneven to show a gain flat out. The long mix, which hardly changed, varied from 17,000 to 26,000 changes a second.
 **New nodes still miss the 5 s at 4,444 changes of prose a second.** They now keep up with the changes, but in two runs of three they refused more searches than before: 48 and 56%, against 9 and 20%.
 
 In a profile of one such node, the index's writer had 15% of the CPU, drains and merges 13%, the compilers 14%, and counting words for the scores 8%.

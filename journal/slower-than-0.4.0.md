@@ -5,7 +5,7 @@
 Many features landed side by side: atomic writes, child tables, hidden items, times of serving, erasure, request ids, packed postings, long texts apart, and new admission. Nobody timed the main job after each.
 Timed together at `41f2789e`, three nodes are slower than 0.4.0. **The cause is not known.** Before them, `1fa5dc4` was level with 0.4.0, in longer runs of 500,000 items.
 
-[Performance](../docs/performance.md#against-release-040) has later runs. This is the first set. In it, only the new build also ran `--mix long` on the other cores, so it is biased against that build.
+[Performance](figures-0.6.0.md#against-release-040) has later runs. This is the first set. In it, only the new build also ran `--mix long` on the other cores, so it is biased against that build.
 
 | | `41f2789e` | 0.4.0 |
 |---|---|---|
