@@ -22,8 +22,8 @@ const search = new Searchkit({
       { attribute: 'category', field: 'catalog.category', type: 'string' },
       { attribute: 'duration', field: 'catalog.duration', type: 'numeric' },
     ],
+    // Searchkit cuts these keys off the index's name. With one called `default`, it would search every collection.
     sorting: {
-      default: { field: '_score', order: 'desc' },
       _longest: { field: 'catalog.duration', order: 'desc' },
     },
   },

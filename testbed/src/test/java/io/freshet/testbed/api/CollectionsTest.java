@@ -250,7 +250,9 @@ class CollectionsTest {
     awaitHealth();
 
     again.load(channel("b", "emmer", 1));
-    assertThat(again.command("backup", backup).exitCode()).isZero();
+    Caller.Run second = again.command("backup", backup);
+    assertThat(second.exitCode()).isZero();
+    assertThat(second.out()).contains("still holds the dropped collection twice");
     assertThat(node.in("later").command("restore", backup, "--from", "twice").exitCode()).isZero();
     assertThat(
             node.in("earlier").command("restore", backup.resolve("collections/twice")).exitCode())

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.freshet.client.Change;
 import io.freshet.client.FreshetClient;
+import io.freshet.client.Request;
 import io.freshet.client.Version;
 import io.freshet.control.ClusterSettings;
 import io.freshet.control.NodeSettings;
@@ -93,6 +94,7 @@ class OutsideClientsTest {
     }
     put("hidden", "Bread that was taken down", "secret", 9000);
     moderate("hidden", 1, "taken_down");
+    addAnotherCollection();
     Caller.Run key =
         Caller.freshet(
             "keys",
@@ -100,6 +102,8 @@ class OutsideClientsTest {
             "page",
             "--role",
             "search",
+            "--collection",
+            "default,channels",
             "--url",
             url,
             "--ca",
@@ -117,6 +121,16 @@ class OutsideClientsTest {
             authority,
             "PAGE_PORT",
             "0");
+  }
+
+  /** The key reaches it, and no client asks for it. */
+  private static void addAnotherCollection() {
+    FreshetClient channels = admin.collection("channels");
+    channels.call(Request.of("PUT", "/v1/config").withBody(YAML.getBytes(UTF_8)));
+    channels.awaitSearchable(
+        channels
+            .write(Change.put("c1", "catalog", Version.of(1), Map.of("title", "Bread channel")))
+            .token());
   }
 
   private static void put(String id, String title, String category, long duration) {
