@@ -243,10 +243,10 @@ public final class FaultsCommand implements Subcommand {
     if (fault.movesReplicas()) {
       roles = Nodes.Layout.withSpare(roles);
     }
+    // No release before 0.7.0 has trees.
+    Trial.Load usual = first == null ? load() : load().without(Feature.TREES);
     Trial.Load load =
-        fault != Fault.UPGRADE
-            ? load()
-            : load().without(Feature.REUSE, Feature.RANKING, Feature.TREES);
+        fault != Fault.UPGRADE ? usual : usual.without(Feature.REUSE, Feature.RANKING);
     Nodes.Layout layout =
         new Nodes.Layout(roles, port, tls || fault.needsKeys(), without, small, first);
     LocalTrial trial =

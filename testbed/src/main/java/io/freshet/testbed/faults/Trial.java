@@ -121,7 +121,7 @@ final class Trial implements AutoCloseable {
     boolean sweeps = load.workload() == Workload.SWEEPS;
     List<Client> main = sweeps ? List.of() : List.of(traffic);
     List<Client> others = new ArrayList<>(sweeps ? List.of() : features.of(load.features()));
-    others.addAll(features.of(load.workload(), load.rate(), load.items(), disks));
+    others.addAll(features.of(load.workload(), load.features(), load.rate(), load.items(), disks));
     List<Client> clients = Stream.concat(main.stream(), others.stream()).toList();
     if (load.workload() == Workload.CORRECTIONS) {
       recorder.askForShortPages();

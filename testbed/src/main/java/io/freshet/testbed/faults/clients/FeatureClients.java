@@ -41,7 +41,8 @@ public record FeatureClients(
   }
 
   /** They come after all others, whose draws from the seed thus stay the same. */
-  public List<Client> of(Workload workload, int rate, int items, List<Path> disks) {
+  public List<Client> of(
+      Workload workload, Set<Feature> features, int rate, int items, List<Path> disks) {
     return switch (workload) {
       case USUAL -> List.of();
       case CORRECTIONS ->
@@ -51,7 +52,7 @@ public record FeatureClients(
       case CHILDREN -> List.of(new FamilyKeeper(scripted(), outside.servers().families, run));
       case SIGHT ->
           List.of(
-              new ReelKeeper(scripted()),
+              new ReelKeeper(scripted(), features.contains(Feature.TREES)),
               new ProgrammeWatcher(scripted()),
               new Eraser(scripted(), disks));
       case SWEEPS -> List.of(new TableKeeper(scripted(), outside.servers().listings, rate, items));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Takes the {@link Reel}s through their steps, while each reader looks from each angle. */
@@ -26,9 +27,11 @@ final class ReelKeeper implements Client {
   private final Recorder recorder;
   private final Operator operator;
   private final Http http;
+  private final List<Angle> angles;
   private int keysAskedFor;
 
-  ReelKeeper(ScriptedIds requests) {
+  ReelKeeper(ScriptedIds requests, boolean withTrees) {
+    angles = Stream.of(Angle.values()).filter(one -> withTrees || !one.needsTrees()).toList();
     this.requests = requests;
     recorder = requests.recorder();
     operator = requests.operator();
@@ -76,7 +79,7 @@ final class ReelKeeper implements Client {
 
   private Runnable anyLook(Random random) {
     Reader reader = any(List.of(Reader.values()), random);
-    Angle angle = random.nextInt(5) == 0 ? Angle.GET : any(List.of(Angle.values()), random);
+    Angle angle = random.nextInt(5) == 0 ? Angle.GET : any(angles, random);
     Event.Look.Request request =
         new Event.Look.Request(
             reader,

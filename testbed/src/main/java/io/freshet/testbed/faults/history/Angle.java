@@ -49,6 +49,10 @@ public enum Angle {
     this.members = members;
   }
 
+  public boolean needsTrees() {
+    return members.contains("'query'") || members.contains("'aggregations'");
+  }
+
   public boolean namesDeal() {
     return members.contains("deal.");
   }
