@@ -42,6 +42,30 @@ All on a machine whose other cores were overloaded, so only CPU time and counts 
 
 The last would have delayed every change of keepers, for which searches wait. So on a fleet a plan now covers `default`, those that cannot wait, and about four others in turn (`PlanningTurns`).
 
+## Measured again
+
+The commits before and with the routing (`5d97d078`) ran side by side on a quiet machine, four times, and swapped cores each time. Each was `bench --items 150000 --warm-up 45 --seconds 25`, flat out.
+
+| A second | Before | With the routing | Ratios | Ratio of the means |
+|---|---|---|---|---|
+| Changes | 123,800; 123,300; 144,000; 129,000 | 122,100; 137,800; 140,100; 139,800 | 0.99; 1.12; 0.97; 1.08 | 1.04 |
+| Searches | 7,400; 7,460; 8,170; 7,390 | 7,200; 7,640; 7,830; 8,220 | 0.97; 1.03; 0.96; 1.11 | 1.02 |
+
+No loss shows. But the ratios follow the cores, so only the means count, and those are uncertain by about 3%.
+
+The rest is from one run of three nodes that shared four cores.
+
+| What | Result |
+|---|---|
+| Each of 32 further idle collections, on a node | 2.0 to 2.6 MB of heap, 9 to 12 MB of private memory, and 0.04 to 0.15% of a core without the compiler |
+| A write and a search that waits for it, beside another collection's flood that kept 3.7 to 4.0 cores busy and was throttled | Medians of 71, 65 and 49 ms beside live writes, bulk rows and costly searches, against 20 alone. The worst was 303 ms, and 442 in a second flood of live writes. None failed. |
+
+Three things no longer add up over the collections:
+
+- **Waiting writes** get the same part of the node as the cache of rows, which goes by rows. A part that followed the load would let a flood take room from the others.
+- **Idle reads of the control group** skip turns on a fleet (`IdlePolls`), so each value is read about four times a second. By arithmetic, 64 collections on 384 nodes make 450 reads a second, where they made 3,300. One read for all of a node's collections would have needed a new call, and a way through the scopes.
+- **A dropped collection's backup** is named by each later run. Pruning it was rejected, since it may be the last copy.
+
 ## Wrong guesses
 
 - I expected the simulator's digests to stay the same with one collection. They changed, since timers now start in another order.
@@ -51,13 +75,12 @@ The last would have delayed every change of keepers, for which searches wait. So
 
 ## What comes next
 
-- Time the main job with and without the routing on a quiet machine, and flood one collection from a client that saturates the nodes.
-- Run many collections on a real fleet. Every node reads two values of the control group for each collection now and then: erasure's order every 30 s, and with PostgreSQL sources the folded fields every 10 s. With 64 collections on 384 nodes that is up to 3,300 reads a second.
-- The heap for waiting writes and for derivations' inputs is still divided within each collection. Only the cache of rows is shared out among them.
 - A collection of 2.4 million items on a small heap was split for its size, with the right count afterwards. Its first shard was then [split again by mistake](bugs/split-twice-from-an-old-report.md), which is mended.
+- Run many collections on a real fleet. A gateway that is being searched still reads a PostgreSQL collection's folded fields once a second.
+- The heap for derivations' inputs is still divided within each collection.
 - A shard that has lost its majority blocks `freshet recover` for the whole cluster, even if its collection could be spared.
-- A merged list pages by offset only, and the Java client has no typed reply for it.
-- Backups of several collections run one after another, and a dropped collection's folder is never pruned.
+- A merged list pages by offset only.
+- Backups of several collections run one after another.
 
 ## Traps
 

@@ -31,7 +31,7 @@ Under a negation a leaf "possibly" matches wherever one of its fields is pending
 ## Points
 
 A point is stored as canonical JSON text, so no format of rows, logs or backups changed. The index packs it into one existing number column, 32 bits each way, which is OpenSearch's precision.
-There is no spatial index.
+Searches keep [an index of them](points.md) in their cache.
 
 ## Against a real OpenSearch 3.5.0
 
@@ -86,15 +86,31 @@ The changes were made in three batches, so each one's gain is known only as its 
 | The last change: buckets are found, and doubles added, in loops without calls | 27% of the dashboard. Freshet's own figure did not fall, while OpenSearch's rose with the machine's load, so this gain is not proven. |
 
 A wrong guess: the hash table of buckets seemed slow for its collisions, but making it four times emptier gained nothing.
-The radius loses because every item is tested, where OpenSearch has a tree of points. Coarse cells as keywords would mend that without a new kind of file.
+The radius loses because every item is tested, where OpenSearch has a tree of points. [An index](points.md) has since mended that.
+
+## A second look
+
+About 690 requests of unusual shapes went to both engines, over awkward values such as empty texts, the poles and times before 1970. Three silent differences were mended: a number in `date_range` ignored its `format`, weeks in a format began on Sunday, and an excluded `*.lat` was shown. A pattern in `_index` now works too.
+Others are left, where OpenSearch's answer is the odd one. It tells -0.0 from 0.0, finds nothing for an empty wildcard or for `lte: -1` on a date, and drops the 180th meridian from a box that starts there. Its count for `exists` leaves out empty texts, which its `must_not` takes to exist.
+`bread's` and `bread_rye` are split by Freshet's rules, and a phrase is marked as one piece.
+
+The refined page of the first round was one search, but Searchkit sends three. Timed so by `testbed/pages/compare`, it took 0.52 to 0.61 of OpenSearch's CPU. Three changes together brought that to 0.29 to 0.50, and are not merged yet. They had these shares of the ranking's profile before:
+
+| Change | Its share before |
+|---|---|
+| A union's lists are read as bits even beside a range that must be tested. Before, one such range made every doc ask each word by itself. | 32% |
+| A slider's two filters become one range, which halves the passes over its column | 26% for both |
+| The automaton of a typo is declared finite, so Lucene seeks no common ending | 5% |
+
+[The manual](../docs/performance.md#results-pages-against-opensearch) has the figures.
 
 ## What comes next
 
-- Generated Java clients compile and search, but only the TypeScript one is in the tests.
 - Aggregations over the numbers of children read records. The index has their distinct values as keywords, which would serve buckets, though not sums.
 - The rehearsal at a node's start sends no tree and no aggregation, so the first ones run cold.
-- Points need an index. The dashboard needs a run on a quiet machine.
-- Nothing here has run on a fleet of real machines, or under the fault tests. Relays pass tallies on without merging them, which `Tallies.merge` could do.
+- A dashboard spends a third of its time reading columns one value at a time, and a fifth on its filter. Decoding whole stretches is the way to a quarter of OpenSearch's CPU.
+- A sort across collections by a field that one lacks is refused, even with `unmapped_type`. With `track_scores` and a sort, `max_score` is null.
+- Nothing here has run on a fleet of real machines.
 - `explain` does not go with a tree.
 
 Traps: a `Matcher` uses its thread's batch, so none may run inside another's collector. Nodes decode messages only 100 deep, which is why trees are limited to 32 levels.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
+import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.search.query.execute.segments.Deadline;
@@ -15,6 +16,7 @@ import io.freshet.search.query.wire.Search;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -98,6 +100,35 @@ class KeywordFacetTest {
     assertThat(facet.findValues("count"))
         .map(JsonNode::asLong)
         .isEqualTo(all.getCountsList().subList(0, 10));
+  }
+
+  @Test
+  void aKeywordThatOneNodeLeavesOutIsCountedTooLowByAFacetButNotByAnAggregation(
+      @TempDir Path folder) {
+    cluster = new TestCluster(SEED, folder, 4, 4, 1);
+    List<ItemRecord> items = new ArrayList<>();
+    int onFirstNode = 0;
+    int elsewhere = 0;
+    for (int id = 0; id < ITEMS; id++) {
+      boolean isOnFirst = cluster.map().shardOf(ItemId.of("i" + id)) == 0;
+      boolean isUneven = !isOnFirst || ++onFirstNode <= 2;
+      elsewhere += isOnFirst ? 0 : 1;
+      items.add(
+          cluster.record(
+              "i" + id,
+              Map.of(
+                  "tags.tags", List.of("own" + id, "t" + id % 10, isUneven ? "uneven" : "other"))));
+    }
+    cluster.commit(items);
+    JsonNode facet = cluster.search("{'facets':['tags.tags']}").at("/facets/tags.tags");
+    JsonNode values =
+        cluster.search("{'aggregations':{'a':{'values':'tags.tags'}}}").at("/aggregations/a");
+
+    assertThat(facet.at("/buckets/0/value").asString()).isEqualTo("uneven");
+    assertThat(facet.at("/buckets/0/count").asInt()).isEqualTo(elsewhere);
+    assertThat(facet.get("exact").asBoolean()).isFalse();
+    assertThat(values.at("/buckets/0/count").asInt()).isEqualTo(elsewhere + 2);
+    assertThat(values.get("exact").asBoolean()).isTrue();
   }
 
   private ItemRecord item(int id, String prefix, int keywords) {
