@@ -24,7 +24,7 @@ No one resource was used up. In each case a few machines were full, and **the fl
 ## The rules now
 
 1. **Replicas share by capacity.** Each reports its rate, and its pace while it had work. The quickest is filled to half, then the next, and beyond that all in proportion. Any mixture of such shares overloads nobody, so callers need not agree. A backlog lowers the reported capacity at once.
-2. **A hedge needs a reason to think that it helps.** A replica is hedged only by one that is not full, unless it is silent. A relay is hedged only if it is silent, once, by another relay, and at the price of all its calls.
+2. **A hedge needs a reason to think that it helps.** A replica is hedged only by one that is not full, unless it is silent. A relay is hedged only if it is silent, or the first that is late at its hub for 2 s (added after the figures below, for a lost call). It is hedged once, by another relay, and at the price of all its calls.
 3. **A slow hub sends no batch out of turn,** and gateways let at most 30% of their searches be handed back.
 4. **A passing backlog waits on the nodes,** where it is shared evenly and stays in batches. Hubs excuse 200 ms of it until they refuse, and a node has room for 4,096 searches in batches.
 5. **Hubs are twice as many** (25 of 75), count their turns by one clock, and are passed over while their loop or their shard has no time. A search that one refuses tries another.
@@ -90,6 +90,7 @@ At 0.6.0's level, 123 nodes answered every search for the first two seconds of a
 
 - In a tenfold flood on 24 nodes, the slowest answer took 3.9 s against 1.5, at the same rate of answers. That was measured before the excuse was tied to not refusing.
 - A fleet that starts ten times too slow [sends more messages than it did](bugs/cold-fleet-multiplies-messages.md).
+- With about as many hubs as shards, slow machines make hubs share a shard: 4 of 30 did on 108 nodes of which 30 were slow.
 - Sockets and TLS stay on the loop. A real hub's loop ran for at most half a core, and its profile has no hot spot.
 - A hub that gateways pass over leaves a gap, and the next one gets a double batch. At 384 nodes a quarter of the turns go unused.
 - A cold hub can still hold a few searches for 2 to 3 s, and a young cluster's hub can wait 3 s for word statistics while the control group has no leader.

@@ -164,6 +164,29 @@ class TreeTest {
   }
 
   @Test
+  void aRelayWhoseCallIsLostIsHedgedThoughItAnswersProbes() {
+    start(1);
+    cluster.world.runFor(Duration.ofSeconds(9));
+    boolean[] struck = {false};
+    // Its shard has no other copy, so only its work as a relay is lost.
+    cluster
+        .world
+        .network()
+        .drop(message -> {
+          boolean strikes = !struck[0] && message.header().name().equals(Scatter.RELAY.name());
+          struck[0] |= strikes;
+          return strikes;
+        });
+    Duration began = cluster.world.now();
+
+    JsonNode page = cluster.search("{'sort':['counts.rank:desc'],'count':true}");
+
+    assertThat(struck[0]).isTrue();
+    assertThat(cluster.world.now().minus(began)).isLessThan(Duration.ofMillis(30));
+    assertThat(page).isEqualTo(cluster.search("{'sort':['counts.rank:desc'],'count':true}"));
+  }
+
+  @Test
   void facetsTravelAsSumsOnlyOnceEveryNodeKnowsThem() {
     start(1);
     String request =

@@ -161,6 +161,21 @@ class TurnsTest {
   }
 
   @Test
+  void aJumpOfTheClocksMakesNoSearchWaitAPeriod() {
+    settle();
+    cluster.nodes.forEach(node -> node.process.jumpClock(Duration.ofMillis(10)));
+
+    // The other hubs' turns move only once they have heard the first hub's clock.
+    for (int second = 0; second < 3; second++) {
+      searchForASecond();
+      assertThat(Quantiles.percentiles().index(90).compute(millis)).isLessThan(30);
+    }
+
+    assertThat(sum(meters -> meters.counter("freshet.query.hub.missed").count()))
+        .isGreaterThan(100);
+  }
+
+  @Test
   void aReplicaWhoseMachineStallsIsLeftOut() {
     Node stalling = cluster.nodes.getFirst();
     gateways.remove(stalling);

@@ -70,6 +70,8 @@ public final class ReplicaChooser {
   /** A longer queue on the others would delay the searches of all hubs. */
   private static final double MOST_HUB_BURDEN_NANOS = 15e6;
 
+  private static final Duration RELAYS_STAY_LATE = Duration.ofSeconds(2);
+
   private static final int KEPT_PLANS = 16;
 
   private static final Comparator<Offer> CHEAPEST_FIRST = Comparator.comparingDouble(Offer::price);
@@ -89,10 +91,12 @@ public final class ReplicaChooser {
   private List<Integer> lagging = List.of();
   private double largestShare = 1;
   private int width = 1;
+  private long relaysAreLateUntilNanos;
   private long mapVersion = Long.MIN_VALUE;
 
   public ReplicaChooser(Environment environment) {
     this.environment = environment;
+    this.relaysAreLateUntilNanos = environment.loop().nanoTime();
     this.hedges = environment.meters().counter("freshet.query.hedges");
   }
 
@@ -302,6 +306,14 @@ public final class ReplicaChooser {
       shards.stream()
           .forEach(shard -> map.placement(shard).search().forEach(id -> node(id).survey(now)));
     }
+  }
+
+  /** A relay is late. Says whether it is the first for a while, which a full shard's never is. */
+  boolean noteLateRelay() {
+    long now = loop().nanoTime();
+    boolean isFirst = now - relaysAreLateUntilNanos >= 0;
+    relaysAreLateUntilNanos = now + RELAYS_STAY_LATE.toNanos();
+    return isFirst;
   }
 
   /** A relay has answered for so many further nodes, whom a hedge for it would have to ask. */
