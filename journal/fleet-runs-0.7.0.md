@@ -117,3 +117,8 @@ The time that the hosts took from the machines swung between 40 and 94 of the 58
 - **The gateways' own fetches lose,** though the simulator had them ahead by 10 ms. They cost more packets, and make every node talk to every other.
 - With 300,000 items a shard, a search still cost each shard 110 µs. So over half of the 190 µs of a large shard is fixed.
 - A call's service took 1.3 ms, and the round of ranking 25 to 60. The read of the cut took a hub about 20 ms. The slowest tenth of the machines, which lost 20 to 43% of their time, set both.
+
+## Practice, shipped files and even turns, on 75 machines
+
+**The question.** The fleet now practises as a whole before it opens, ships a closed load's files while it loads, and shares rankings by capacity. Is the first minute then free of refusals, and how long does the load's end take?
+How soon after a kill of all under traffic is nothing refused, and what does ranking during the cut's write-back gain? It has 50 million items.
