@@ -122,3 +122,27 @@ The time that the hosts took from the machines swung between 40 and 94 of the 58
 
 **The question.** The fleet now practises as a whole before it opens, ships a closed load's files while it loads, and shares rankings by capacity. Is the first minute then free of refusals, and how long does the load's end take?
 How soon after a kill of all under traffic is nothing refused, and what does ranking during the cut's write-back gain? It has 50 million items.
+
+**The result.** Every check passed, and the run took 67 core-hours, with three more machines that loaded one full shard. The build was `6aa40c90` with the search lane's `3c8cd644` and the ranking's latest change.
+
+| | A search: median; p99, ms | Refused | Freshness: median; p99 |
+|---|---|---|---|
+| The first 10 s, a minute after the load had opened | 379; 2,867 | About 11,000 | Up to 2.1 s |
+| **Each ten seconds of the next 160** | **50 to 67; 112 to 188** | None | 145 at the median |
+| 10,000 searches a second for 20 s | 141; 847 | **None** | 265; 570 |
+| 5,000 results pages a second for 20 s | 336; 3,095 | 64% | 583; 3,846 |
+
+These are one load machine's figures, but for the refusals. The query threads took 16 cores where they had taken 25, with two million items a shard in place of three.
+
+- **The rehearsal halved the load.** A shard took 22,600 items a second until the nodes began to rehearse, and 9,000 for the two minutes that they did. It did not spare the first ten seconds either, so it was deleted.
+  All shards but one were in after 220 s, and that one after 279 s. The cluster opened 21 s later, and was whole at 323 s.
+- Three machines loaded 7.1 million items in 557 s, opened at 577 s and were whole at 640 s. That is 11,089 a second.
+- Ranking during the cut's write-back was switched every 10 s. The cut's mean was 4.2 ms with it and 5.7 ms without, in six windows each. The searches' own times did not show that through their noise.
+- After a kill of all under traffic, freshness was within 5 s again after 48 s, and searches were refused for about a minute.
+- **Three restarts with 70 s until the traffic refused nothing.** Their slowest searches took 1.9 s (while every node was being profiled), 0.7 s and 0.9 s.
+- The second of those had no uncommon traps (`PerMethodTrapLimit=0`), since one node had deoptimised 87 times in the traffic's first second. In the third, every other node had none.
+  Those nodes took 169 µs for a search against 120, in smaller batches, and were slower in the first ten seconds too. So the traps stay.
+
+## Shared relays, on 291 machines
+
+**The question.** The gateways' own fetches are gone, and hubs keep a few relays warm and make no extra batches while the fleet is slow. Does a frozen zone still make it refuse searches, and do its first seconds? The fleet is as in the first run of this size.
