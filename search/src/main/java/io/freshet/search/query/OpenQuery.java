@@ -195,8 +195,7 @@ final class OpenQuery<T> {
 
   private void awaitCut(Fence fence) {
     waitFor = fence;
-    obstacle = () -> late("the time ran out while the cut was being read");
-    isRanking = false;
+    awaitKeepers();
     useCut(read.get());
   }
 
@@ -264,23 +263,38 @@ final class OpenQuery<T> {
     nanosUntilFirstAttempt = Math.min(nanosUntilFirstAttempt, nanosUntilAttempt);
     long earlierNanos = nanosUntilAttempt - nanosUntilFirstAttempt;
     work.apply(new Attempt(map, cut, deadlineNanos, failedAttempts, calls, true, earlierNanos))
-        .whenComplete((answer, failure) ->
-            found
-                .confirmed()
-                .whenComplete((_, unconfirmed) -> {
-                  if (unconfirmed != null) {
-                    startOver("the cut could not be read: " + cause(unconfirmed).getMessage());
-                  } else if (environment.hasShutOut(map.recovery())) {
-                    // Its keepers may have gone on alone, at a cut that the new ones have passed.
-                    startOver("the control group has been recovered meanwhile");
-                  } else if (failure == null) {
-                    result.complete(answer);
-                  } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
-                    startOver(String.valueOf(unanswered.getMessage()));
-                  } else {
-                    result.completeExceptionally(cause(failure));
-                  }
-                }));
+        .whenComplete((answer, failure) -> {
+          if (!found.confirmed().isDone()) {
+            awaitKeepers();
+          }
+          found
+              .confirmed()
+              .whenComplete((_, unconfirmed) -> {
+                if (unconfirmed == null) {
+                  endAttempt(map, answer, failure);
+                } else {
+                  startOver("the cut could not be read: " + cause(unconfirmed).getMessage());
+                }
+              });
+        });
+  }
+
+  private void awaitKeepers() {
+    obstacle = () -> late("the time ran out while the cut was being read");
+    isRanking = false;
+  }
+
+  private void endAttempt(ClusterMap map, T answer, @Nullable Throwable failure) {
+    if (environment.hasShutOut(map.recovery())) {
+      // Its keepers may have gone on alone, at a cut that the new ones have passed.
+      startOver("the control group has been recovered meanwhile");
+    } else if (failure == null) {
+      result.complete(answer);
+    } else if (cause(failure) instanceof ShardsUnansweredException unanswered) {
+      startOver(String.valueOf(unanswered.getMessage()));
+    } else {
+      result.completeExceptionally(cause(failure));
+    }
   }
 
   private void startOver(String why) {

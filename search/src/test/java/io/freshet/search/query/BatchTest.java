@@ -134,6 +134,19 @@ class BatchTest {
         .allSatisfy(result -> assertThat(result.cut().toFence()).isEqualTo(later));
   }
 
+  @Test
+  void aBatchWhoseCutIsNeverConfirmedBlamesTheCutAndNotTheReplicas() {
+    hub.confirmation = new CompletableFuture<>();
+    List<CompletableFuture<SearchResult>> results =
+        requests(20).stream().map(hub.queries::search).toList();
+
+    cluster.world.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(results)
+        .allSatisfy(result ->
+            assertThat(result.exceptionNow()).hasMessageContaining("the cut was being read"));
+  }
+
   private List<JsonNode> requests(int count) {
     return IntStream.range(0, count)
         .<JsonNode>mapToObj(i -> random.request().put("limit", 1 + i % 30).put("count", true))
