@@ -183,7 +183,7 @@ final class BatchApplier {
     Decision[] decided = new Decision[changes.size()];
     Iterator<Integer> place = places.iterator();
     Consumer<Decision> note = decision -> decided[place.next()] = decision;
-    if ((changes.size() == 1 && !edition.isSince06()) || !refuse(ordered, note)) {
+    if ((changes.size() == 1 && !edition.isSince06()) || !refuse(ordered, changes, note)) {
       ordered.forEach(change -> note.accept(applyUncut(change)));
     }
     Arrays.stream(decided).forEach(answers);
@@ -200,8 +200,12 @@ final class BatchApplier {
     return decision;
   }
 
-  /** Tries the changes on a copy of their row. If one fails, it answers them all. */
-  private boolean refuse(List<Change> changes, Consumer<Decision> answers) {
+  /**
+   * Tries the changes on a copy of their row. If one fails, it answers them all.
+   *
+   * @param asSent a refusal is remembered by these, since the order of the others follows the row
+   */
+  private boolean refuse(List<Change> changes, List<Change> asSent, Consumer<Decision> answers) {
     Rows.Held held = shard.rows.get(changes.getFirst().id());
     Row row = held.row;
     long sequence = shard.sequence();
@@ -218,7 +222,7 @@ final class BatchApplier {
       decision = edition.isSince06() ? lines.guarded(change, row, decision) : decision;
       if (decision.outcome().isFailure()) {
         if (edition.isSince06()) {
-          refused.add(changes, decision.outcome());
+          refused.add(edition.isSince07() ? asSent : changes, decision.outcome());
         }
         for (int other = 0; other < changes.size(); other++) {
           answers.accept(other == place ? decision : undone(change, decision));
@@ -230,7 +234,12 @@ final class BatchApplier {
         sequence++;
       }
     }
-    Decision again = edition.isSince06() ? refused.answerTo(changes) : null;
+    // Release 0.6.0 remembered the lines in the order in which it tried them.
+    Decision ofOld = edition.isSince06() ? refused.answerTo(changes) : null;
+    Decision again =
+        ofOld == null && edition.isSince07() && !asSent.equals(changes)
+            ? refused.answerTo(asSent)
+            : ofOld;
     if (again != null) {
       changes.forEach(_ -> answers.accept(again));
     }

@@ -62,6 +62,14 @@ class RefusedWritesTest {
   }
 
   @Test
+  void aCopyStillConflictsOnceItsItemIsDeleted() {
+    Change[] lines = {title(8, "mended"), ADD, title(9, "mended again")};
+    assertThat(write(lines)).containsOnly(Outcome.CONFLICT);
+    write(DELETE);
+    assertThat(write(lines)).containsOnly(Outcome.CONFLICT);
+  }
+
+  @Test
   void lineBeforeARepeatedDeleteIsTheOldItems() {
     write(DELETE);
     assertThat(write(ADD, DELETE, CREATE)).startsWith(Outcome.DELETED).endsWith(Outcome.APPLIED);
