@@ -94,7 +94,7 @@ About 690 requests of unusual shapes went to both engines, over awkward values s
 Others are left, where OpenSearch's answer is the odd one. It tells -0.0 from 0.0, finds nothing for an empty wildcard or for `lte: -1` on a date, and drops the 180th meridian from a box that starts there. Its count for `exists` leaves out empty texts, which its `must_not` takes to exist.
 `bread's` and `bread_rye` are split by Freshet's rules, and a phrase is marked as one piece.
 
-The refined page of the first round was one search, but Searchkit sends three. Timed so by `testbed/pages/compare`, it took 0.52 to 0.61 of OpenSearch's CPU. Three changes together brought that to 0.29 to 0.50, and are not merged yet. They had these shares of the ranking's profile before:
+The refined page of the first round was one search, but Searchkit sends three. Timed so by `testbed/pages/compare`, it took 0.52 to 0.61 of OpenSearch's CPU. Three changes followed together, with these shares of the ranking's profile before:
 
 | Change | Its share before |
 |---|---|

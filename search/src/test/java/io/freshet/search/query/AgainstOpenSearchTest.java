@@ -224,6 +224,19 @@ class AgainstOpenSearchTest {
     assertThat(search(TestCluster.json(body), Sight.ALL).at(place).asString()).isEqualTo(value);
   }
 
+  @ParameterizedTest
+  @CsvSource({"counts.rank,50,200", "tags.tags,s,c"})
+  void theTwoEndsOfASliderMatchAsTwoClausesDo(String field, String low, String high) {
+    String page =
+        "{'size':0,'query':{'bool':{'%s':[{'range':{'%s':{'gte':'%s'}}},{'range':{'%2$s':{'lt':'%s'}}}]}}}";
+    JsonNode joined =
+        search(TestCluster.json(page.formatted("filter", field, low, high)), Sight.ALL);
+
+    assertThat(joined.at("/hits/total/value").asInt()).isPositive();
+    assertThat(joined)
+        .isEqualTo(search(TestCluster.json(page.formatted("must", field, low, high)), Sight.ALL));
+  }
+
   private static List<String> ids(JsonNode reply) {
     return reply.at("/hits/hits").findValuesAsString("_id");
   }

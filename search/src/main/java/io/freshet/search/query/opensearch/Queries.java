@@ -127,7 +127,8 @@ final class Queries {
     Literals.setting(settings, "adjust_pure_negative", "true");
     Nodes.Bool bool = new Nodes.Bool();
     bool.must.addAll(each(settings, "must"));
-    each(settings, "filter").forEach(node -> bool.must.add(Nodes.weighted(node, 0)));
+    Values.withRangesJoined(each(settings, "filter"), mapping.own())
+        .forEach(node -> bool.must.add(Nodes.weighted(node, 0)));
     bool.should.addAll(each(settings, "should"));
     bool.mustNot.addAll(each(settings, "must_not"));
     return bool.build(settings.optional(LEAST));

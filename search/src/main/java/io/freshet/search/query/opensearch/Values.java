@@ -1,7 +1,9 @@
 package io.freshet.search.query.opensearch;
 
+import com.google.common.collect.Iterables;
 import io.freshet.model.InvalidInputException;
 import io.freshet.model.ItemId;
+import io.freshet.model.config.Configuration;
 import io.freshet.model.config.FieldType;
 import io.freshet.model.json.Json;
 import io.freshet.search.index.text.Token;
@@ -14,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -106,6 +109,42 @@ final class Values {
               Dates.toJson(dates.millis(end.value, cutsBehind), cutsBehind ? LAST_MICROSECOND : 0));
       default -> condition.set(key, Literals.value(end.value, field, dates));
     }
+  }
+
+  /**
+   * A slider sends its lower end and then its upper end as two filters, and one range is half the
+   * work. That does not hold for a list of values, of which two may each pass one end.
+   */
+  static List<ObjectNode> withRangesJoined(List<ObjectNode> filters, Configuration configuration) {
+    List<ObjectNode> joined = new ArrayList<>();
+    for (ObjectNode next : filters) {
+      NamedField field =
+          joined.isEmpty() ? null : fieldOfAnEnd(joined.getLast(), "gt", configuration);
+      if (field != null
+          && !field.group().many()
+          && field.spec().type() != FieldType.KEYWORD
+          && field.equals(fieldOfAnEnd(next, "lt", configuration))) {
+        joined
+            .getLast()
+            .withObjectProperty("filter")
+            .withObjectProperty(field.name())
+            .setAll(next.get("filter").get(field.name()).asObject());
+      } else {
+        joined.add(next);
+      }
+    }
+    return joined;
+  }
+
+  /** Null unless the node is a range with just this end. */
+  private static @Nullable NamedField fieldOfAnEnd(
+      ObjectNode node, String end, Configuration configuration) {
+    JsonNode filter = node.path("filter");
+    String name = Iterables.getFirst(filter.propertyNames(), "");
+    JsonNode range = filter.path(name);
+    return filter.size() == 1 && range.size() == 1 && (range.has(end) || range.has(end + "e"))
+        ? NamedField.named(configuration, name)
+        : null;
   }
 
   /** On a text field, case never matters. */

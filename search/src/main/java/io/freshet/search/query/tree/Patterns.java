@@ -29,7 +29,7 @@ public final class Patterns {
     try {
       return new CompiledAutomaton(
           Operations.removeDeadStates(Operations.determinize(automatonOf(pattern), MOST_WORK)),
-          /* finite= */ false,
+          /* finite= */ pattern.hasNear(),
           /* simplify= */ false);
     } catch (TooComplexToDeterminizeException _) {
       throw new InvalidInputException("the pattern is too complex; make it simpler");

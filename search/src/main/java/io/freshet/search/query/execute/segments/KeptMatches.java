@@ -1,10 +1,13 @@
 package io.freshet.search.query.execute.segments;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
 import io.freshet.search.index.docs.DocSets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -57,14 +60,23 @@ public final class KeptMatches implements Condition {
     try {
       // Most docs of a union are in one of its lists, and need none of its costly tests.
       DocSet all = matcher.matches(segment);
-      DocSet sure = all.subset();
-      matcher.search(segment, sure, () -> keeping);
-      if (!all.isListed()) {
-        DocBits found = bits.freeze();
-        matcher.search(
-            segment,
-            found.size() == 0 ? all : DocSets.all(List.of(all, DocSets.not(found))),
-            () -> keeping);
+      List<DocSet> lists = new ArrayList<>();
+      List<DocSet> others = new ArrayList<>();
+      for (DocSet part : all.parts()) {
+        DocSet listed = part.isListed() ? DocSets.NONE : part.subset();
+        if (listed.equals(DocSets.NONE)) {
+          others.add(part);
+        } else {
+          lists.add(listed);
+        }
+      }
+      matcher.search(
+          segment, DocSets.all(Lists.newArrayList(Iterables.concat(lists, others))), () -> keeping);
+      if (!lists.isEmpty()) {
+        // Without other tests the bits say as much as the lists do, and are quicker to read.
+        DocSet settled =
+            Iterables.all(others, DocSet::isListed) ? bits.freeze() : DocSets.all(lists);
+        matcher.search(segment, DocSets.all(List.of(all, DocSets.not(settled))), () -> keeping);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
