@@ -119,7 +119,7 @@ class BatchTest {
     hub.confirmation = confirmation;
     List<CompletableFuture<SearchResult>> results =
         requests.stream().map(hub.queries::search).toList();
-    cluster.world.runFor(Duration.ofMillis(500));
+    cluster.world.runFor(Duration.ofMillis(150));
     assertThat(calls).hasSizeGreaterThanOrEqualTo(NODES);
     assertThat(results).noneMatch(CompletableFuture::isDone);
 
@@ -135,16 +135,18 @@ class BatchTest {
   }
 
   @Test
-  void aBatchWhoseCutIsNeverConfirmedBlamesTheCutAndNotTheReplicas() {
+  void aBatchWhoseCutIsNeverConfirmedIsSoonAnsweredAtAnother() {
     hub.confirmation = new CompletableFuture<>();
     List<CompletableFuture<SearchResult>> results =
         requests(20).stream().map(hub.queries::search).toList();
+    cluster.world.runFor(Duration.ofMillis(150));
+    Fence later = cluster.commit(List.of());
+    hub.confirmation = CompletableFuture.allOf();
 
-    cluster.world.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+    cluster.world.runFor(Duration.ofMillis(600));
 
     assertThat(results)
-        .allSatisfy(result ->
-            assertThat(result.exceptionNow()).hasMessageContaining("the cut was being read"));
+        .allSatisfy(result -> assertThat(result.resultNow().cut().toFence()).isEqualTo(later));
   }
 
   private List<JsonNode> requests(int count) {
