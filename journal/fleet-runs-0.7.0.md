@@ -146,3 +146,23 @@ These are one load machine's figures, but for the refusals. The query threads to
 ## Shared relays, on 291 machines
 
 **The question.** The gateways' own fetches are gone, and hubs keep a few relays warm and make no extra batches while the fleet is slow. Does a frozen zone still make it refuse searches, and do its first seconds? The fleet is as in the first run of this size.
+
+**The result: nothing was refused,** not in the first seconds, nor with a zone frozen, nor at 10,000 searches a second. The build was `88709c4f`, every check passed, and the run took 126 core-hours.
+Two of the four load machines lost up to half of their cores to their hosts, and fell up to 12 s behind in sending. So their figures, and the sums, say little about the cluster.
+
+| | A search: median; p99; worst, ms | Freshness: median; p99; worst | Timed directly: median; p99 |
+|---|---|---|---|
+| The first 160 s, from two sound load machines | 64; 179; 610. 66; 214; 543 | 175; 530; 690. 182; 569; 941 | 92; 336. 95; 367 |
+| The same from all four | 74; 11,182; 14,942 | 194; 1,541; 4,119 | 100; 1,229 |
+| The same inside the gateways, for all four | 62; 171; 560 | | |
+| 50 s with a zone frozen for 18, from all four | 79; 539; 2,640 | 259; 1,904; 3,482 | 105; 1,435 |
+| 20 s of 10,000 searches a second, inside the gateways | 85; 181; 372 | 223; 976; 1,050 | 118; 750 |
+
+- The traffic began 55 s after the load, so the fleet had practised. Its first ten seconds took 73 and 255 ms inside the gateways, against 278 and 3,772 before.
+- The slowest searches and changes of the frozen zone came in its first three seconds, and again when it woke.
+- Every other ten seconds had slots of 2.7 ms and earlier hedges. They gained 2 to 5 ms at the median and nothing at the p99, for half as many hedges again, so they were not kept.
+- A load machine that stalls opens hundreds of connections from its one thread, and may then stay behind for a minute. That is a guess from its times. **Start spare load machines, and use those that lose least.**
+
+## The working fleet again
+
+**The question.** Does the fleet of 75 meet its musts with 100 million items, now that the rehearsal no longer slows the load, and the fleet practises? It has five load machines, of which the three steadiest send the traffic.
