@@ -12,6 +12,17 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | **Speed and features of 0.7.0** | |
 | [Runs on real machines](fleet-runs-0.7.0.md) | What did each run ask, and what did it find? |
 | [Hubs take turns](hubs-take-turns.md) | How does a fleet's search wait less? In one wide round, on the machines that are on time. |
+| [Sharing a fleet](sharing-a-fleet.md) | How does a fleet that is short of time go on? Replicas share by capacity, and nobody adds work when slow. |
+| [Plain ranking](plain-ranking.md) | Where does a small search's CPU go? To setting up segments, and to memory. |
+| [Late cosines](late-cosines.md) | How does a vector search keep off 128 disks? The fetch gives the exact cosines. |
+| [Facets on a fleet](facets-on-a-fleet.md) | What do a count and two facets cost on a large shard? |
+| [Points](points.md) | How does a radius search skip most items? |
+| [The slowest shard](slowest-shard.md) | Which senders still wait for it? |
+| [Parsing off the event loop](parsing-off-the-event-loop.md) | How does a flood of writes leave searches alone? |
+| [The first seconds](first-seconds.md) | Why is a fleet slow when its traffic begins, and which settings gained nothing? |
+| [Files in rounds](files-in-rounds.md) | How does a closed load open soon after its last item? |
+| [The console's history](console-history.md) | Where is an hour kept, at what cost? |
+| [The connector interface](connector-interface.md) | What must a new kind of source supply, and what does the driver own? |
 | [Freshness on a fleet](freshness-on-a-fleet.md) | How long should a change wait for a fuller round? 20 ms, unless CPU is short. |
 | [Searches before upkeep](searches-before-upkeep.md) | How do searches get a core beside the compiler and compaction? |
 | [Quick starts](quick-starts.md) | What does a full node do between its start and its first answer? |
@@ -63,6 +74,7 @@ holds the side that lost or the step described. [Performance](../docs/performanc
 | [The baseline](baseline.md) | How fast was the first working version? Right, and too slow for the 5 s. |
 | [The figures of 0.2.0](figures-0.2.0.md) | What did that release measure, against OpenSearch and on 96 machines? The runs that today's are compared with. |
 | [The figures of 0.3.0](figures-0.3.0.md) | What did that release measure on 48 and 96 machines? |
+| [The figures of 0.6.0](figures-0.6.0.md) | What did that release and the one before it measure on three nodes? |
 | [Stalls](stalls.md) | Why is the rate within 1 s so far below the rate flat out? Seven causes, found by timing each stage. |
 | [Dense runs](dense-runs.md) | What limits a full machine of 8 GiB? Runs of one column on real machines. |
 | [Slower than 0.4.0](slower-than-0.4.0.md) | What did the new features cost the main job? Up to a fifth of its changes, since won back. |

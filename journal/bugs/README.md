@@ -7,7 +7,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 3 | [frozen-zone-refuses-searches-with-relays](frozen-zone-refuses-searches-with-relays.md) | While a zone is frozen, a fleet that is large enough for relays refuses searches for about 3 s, and answers others after over 2 s. | Its file names it |
+| 3 | [cold-fleet-multiplies-messages](cold-fleet-multiplies-messages.md) | When 60 simulated nodes all start ten times too slow, without a rehearsal, they send 1.6 times their usual messages. The scenario allows 1.5. | Its file names it |
 
 ## Limits
 
@@ -304,6 +304,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [compressed-transaction-loses-change](compressed-transaction-loses-change.md) | Of two changes of one row in a compressed MySQL transaction, the later could be dropped in silence. |
 | 2 | [compressed-transaction-unnoticed](compressed-transaction-unnoticed.md) | With MySQL's `binlog_transaction_compression` on, a row's change could be lost without a gap, as when the source restarted in the middle of its transaction. |
 | 2 | [conflict-values-exhaust-heap](conflict-values-exhaust-heap.md) | One request of conflicting `expect` lines ran its gateway out of heap. |
+| 2 | [console-chart-bridges-outage](console-chart-bridges-outage.md) | The console drew a healthy line through an outage, and said "Healthy" while searches took seconds. |
 | 2 | [console-drops-repeated-filter-key](console-drops-repeated-filter-key.md) | In the console, a filter that named a field twice lost its first condition. |
 | 2 | [console-healthy-while-hung](console-healthy-while-hung.md) | While its node hung, the console showed "Healthy" for 30 s, and "No hits." under a word that has hits. |
 | 2 | [console-zeros-for-unknown](console-zeros-for-unknown.md) | With no shard answering, the console showed "0 items", "0 ms", "0 owed" and "0 dead letters" for figures that it did not know. |
@@ -588,6 +589,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [recalled-tenure-clears-old-disk](recalled-tenure-clears-old-disk.md) | A rebooted witness dropped its proof that a peer's disk was an old copy, if it first heard of that disk's start from a node that knew less. |
 | 2 | [recreation-in-same-life-forgets-floors](recreation-in-same-life-forgets-floors.md) | An item that was created again in its old life forgot its floors, so an older write lifted its embargo. |
 | 2 | [refused-atomic-write-applies-later](refused-atomic-write-applies-later.md) | The Java client's first copy of a refused atomic write waited in a paused gateway, and its `add` counted twice. |
+| 2 | [refused-atomic-write-lands-on-tombstone](refused-atomic-write-lands-on-tombstone.md) | An atomic write that was refused applied its lines for groups that can hide, if a copy of it came after its item's delete. The id's next item inherited that value, so such a copy could lift a takedown. |
 | 2 | [refused-atomic-writes-exhaust-heap](refused-atomic-writes-exhaust-heap.md) | Refused atomic writes stayed on the heap without bound, and killed a shard's replicas together. No release had this. |
 | 2 | [refused-children-lift-parents-ban](refused-children-lift-parents-ban.md) | Replacing children with too many served a banned parent's item. No release had this bug. |
 | 2 | [refused-children-lose-their-deletes](refused-children-lose-their-deletes.md) | A deleted child went on hiding its item if its transaction took the group past 2 MiB. |
@@ -677,6 +679,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [scan-loses-delete-of-reused-id](scan-loses-delete-of-reused-id.md) | If a deleted id was used again during a scan of the feed, its reader heard neither of the delete nor of the values that ended with it. |
 | 2 | [scan-skips-ban-of-announced-item](scan-skips-ban-of-announced-item.md) | A scan of the feed skipped the last change of a linked or derived group, such as a ban, if its input was announced during the scan. |
 | 2 | [scores-differ-at-a-switch](scores-differ-at-a-switch.md) | Near the switch to a second index, two nodes gave different scores at one cut, and neither reply said `provisional_scores`. |
+| 2 | [searchkit-example-searches-every-collection](searchkit-example-searches-every-collection.md) | The Searchkit example searched every collection that its key reached. |
 | 2 | [second-hop-absent-while-first-is-pending](second-hop-absent-while-first-is-pending.md) | While a new item's creator had not been read, its network was served as absent and not as pending. A filter such as `{"network.region": {"not": "X"}}` holds for an absent value, so it would let the item through, in a key too. |
 | 2 | [second-hop-stays-pending-in-index](second-hop-stays-pending-in-index.md) | A second hop stayed pending in the index, so negated searches missed a visible item for good. |
 | 2 | [second-revocation-revives-first-admin-key](second-revocation-revives-first-admin-key.md) | A revoked first admin key worked again under its own credentials, once that of newer credentials had been revoked too. |
@@ -708,6 +711,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [stale-link-shows-former-parent](stale-link-shows-former-parent.md) | With `serve_stale`, an item showed its former parent's value, and a banned creator's new items were served. |
 | 2 | [stale-write-lifts-left-embargo-after-conversion](stale-write-lifts-left-embargo-after-conversion.md) | After `version_unit` was set, a resent older line was answered `superseded`, and lifted the embargo that a deleted item had left. No release had it. |
 | 2 | [stalled-s3-upload-hangs-backup](stalled-s3-upload-hangs-backup.md) | One connection that stopped reading hung a backup. |
+| 2 | [stopped-comparison-goes-on](stopped-comparison-goes-on.md) | A comparison with the database that was stopped while it read its topics went on for ever, under its old configuration and beside its successor. |
 | 2 | [stopped-merge-forgets-own-spelling](stopped-merge-forgets-own-spelling.md) | If a merge of PostgreSQL sources stopped one with the question about spelling, and a change of its tables then respelled its own groups, it ran on unasked, and takedowns were lost. |
 | 2 | [stopped-node-address-captures-new-cluster](stopped-node-address-captures-new-cluster.md) | A cluster took in a whole new one, whose writes then changed its data, if the emptied machine of a node that was stopped without a drain was a seed of the new one. |
 | 2 | [stored-padded-id-misses-takedown](stored-padded-id-misses-takedown.md) | An item that 0.4.0 had stored under a padded `char(n)` id from Debezium was hidden only by a takedown with the padding, and nothing said so. |
@@ -875,6 +879,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [finish-does-not-name-old-node](finish-does-not-name-old-node.md) | A refused `upgrade finish` did not name the node that still ran 0.5.0. No release had this. |
 | 3 | [finished-import-turns-failed](finished-import-turns-failed.md) | A late report turned a finished import into a failed one. |
 | 3 | [frozen-test-node-is-gone](frozen-test-node-is-gone.md) | A node that a test had frozen died if the shell that had started the test ended meanwhile. |
+| 3 | [frozen-zone-refuses-searches-with-relays](frozen-zone-refuses-searches-with-relays.md) | While a zone was frozen, a fleet that is large enough for relays refused searches, and answered others after over 2 s. |
 | 3 | [full-disk-stops-node-at-upgrade-finish](full-disk-stops-node-at-upgrade-finish.md) | A node with a full disk stopped itself when an upgrade was finished. |
 | 3 | [generated-insert-slow](generated-insert-slow.md) | An INSERT into a table with a generated column took up to 10 s to be searchable, on an idle cluster. |
 | 3 | [gzip-padding-refused](gzip-padding-refused.md) | A gzip file with zeros at its end, which 0.3.0 read, stopped the import with exit 2. |
@@ -947,6 +952,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [removed-group-lists-debts-without-inputs](removed-group-lists-debts-without-inputs.md) | A deriver that had not yet heard of its group's removal was given that group's debts with no inputs. |
 | 3 | [removed-source-keeps-slot](removed-source-keeps-slot.md) | A source that was removed while its database was away kept its slot for good, and nothing said so. |
 | 3 | [renamed-column-closes-searches](renamed-column-closes-searches.md) | Renaming a PostgreSQL column that hides nothing closed all searches until its table had been read again. |
+| 3 | [renames-spread-once-each](renames-spread-once-each.md) | A backlog of changes to the same parents was spread once for each change, so it was served far later than its items needed. |
 | 3 | [replacement-wait-starts-anew](replacement-wait-starts-anew.md) | Each new control leader began the wait for a dead machine again, so frequent elections put off its replacement. |
 | 3 | [replay-drops-takedown-of-deleted-item](replay-drops-takedown-of-deleted-item.md) | `replay` threw away a deleted item's unusable letter by comparing its version with another group's. |
 | 3 | [resent-letter-restarts-its-connector](resent-letter-restarts-its-connector.md) | If a shard's leader died while a dead letter was on its way there, the letter's connector failed, and began again at its checkpoint. Nothing was lost, but its changes came later. |
@@ -980,6 +986,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [sound-creators-delete-reported-as-ban](sound-creators-delete-reported-as-ban.md) | With two hops, deleting any creator who had a network raised a false alarm of a standing ban. |
 | 3 | [split-restarts-connectors](split-restarts-connectors.md) | Each split of a shard stopped and started every connector, so on busy cores a PostgreSQL commit took 8.2 s to be served. |
 | 3 | [split-turns-bulk-lookups-live](split-turns-bulk-lookups-live.md) | A split made a bulk job's debts live. |
+| 3 | [split-twice-from-an-old-report](split-twice-from-an-old-report.md) | A shard that was split for its size could be split again at once, though it had only half of its items left. No answer was wrong, but shards are never merged, so every search paid for one more. |
 | 3 | [sql-lookup-refused-by-statement-pooler](sql-lookup-refused-by-statement-pooler.md) | A SQL lookup through PgBouncer in statement mode never succeeded. |
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stale-groups-file-after-upgrade](stale-groups-file-after-upgrade.md) | After an upgrade and a change of groups, `groups.yaml` at the top of a backup folder did not suit the newest point. |
@@ -1002,3 +1009,4 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [way-back-closed-by-next-backup](way-back-closed-by-next-backup.md) | The first backup after the upgrade, into the usual folder, made 0.3.0 refuse that folder, and with it the backup that was taken as the way back. |
 | 3 | [way-back-keeps-gap-of-lossy-settings](way-back-keeps-gap-of-lossy-settings.md) | After going back to 0.5.0, a gap that 0.6.0 had opened stayed, and neither of its remedies worked. |
 | 3 | [witness-awaited-but-never-asked](witness-awaited-but-never-asked.md) | A node that rebooted in the middle of a move waited for a running learner that it never asked, so `status` told the operator to start a node that was up. |
+| 3 | [word-search-waits-for-table-after-table](word-search-waits-for-table-after-table.md) | On slow nodes, searches by words failed with 503 for about ten seconds after a first load, while the cluster was healthy and answered other searches. |

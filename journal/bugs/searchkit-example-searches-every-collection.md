@@ -1,4 +1,9 @@
-# The Searchkit example searched every collection
+# searchkit-example-searches-every-collection
+
+Status: fixed
+Rank: 2
+
+The Searchkit example searched every collection that its key reached.
 
 **Symptom.** A script that timed takedowns through the example never saw its item leave. The item was from another collection.
 
