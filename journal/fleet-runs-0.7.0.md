@@ -58,7 +58,18 @@ A few cold hubs took up to a second for a call, and refused most of what was ref
 **The question.** Does the fleet of 75 meet its musts with 100 million items, in the eight minutes from the end of its load? Does a long load's rehearsal, now in a fleet's shape, warm it?
 The run also rehearses the later steps of the run at full size: twice the searches, a results page, a frozen machine and a zone that is cut off.
 
-**The result** is in [the manual](../docs/sizing.md#a-fleet-of-75-machines). Every check passed, with the final state on 30,000 items, and the run took 68 core-hours.
+**The result,** with build `24909372`. Every check passed, with the final state on 30,000 items, and the run took 68 core-hours. Timed directly, freshness was 83 and 243 ms.
+
+| | Freshness of the worst source: median; p99; worst | A search: median; p99; worst | Searches refused | Cores busy, of 150 |
+|---|---|---|---|---|
+| The target | 120; 300 ms | 50; 130 ms | None | 75 |
+| **The eight minutes** | **127; 418;** 1,454 ms | **51; 288;** 3,693 ms | 909 of 2.4 million | 69 |
+| 30 s of 10,000 searches a second | 466; 846; 1,079 ms | 648; 1,637; 2,877 ms | 23% | 98 |
+| 30 s of results pages, with a count and two facets | 553; 5,612; 6,296 ms | 118; 3,482; 5,661 ms | 70% | 101 |
+| 40 s, with one machine frozen for 15 s | 116; 601; 1,008 ms | 47; 142; 433 ms | None | 66 |
+| 40 s, with a zone cut off for 18 s | 231; 1,797; 2,165 ms | 74; 589; 2,675 ms | 4,624 | 65 |
+| The first 20 s once all were ready again, 59 s after a kill of all | 303; 907; 1,059 ms | 124; 1,309; 2,417 ms | 1,635 | 107 |
+
 Against 0.6.0's 232 and 652 ms, freshness was 127 and 418. Against its 82 and 258 ms, a search took 51 and 288. So the medians are within 6% of their musts, and **the search's p99 is 2.2 times its must, and no better than before.**
 
 - **The load** reached 540,000 items a second, or 21,600 a shard. Its items were in after 287 s, the cluster opened after 354 s, and all copies were whole after 438 s.
@@ -166,3 +177,13 @@ Two of the four load machines lost up to half of their cores to their hosts, and
 ## The working fleet again
 
 **The question.** Does the fleet of 75 meet its musts with 100 million items, now that the rehearsal no longer slows the load, and the fleet practises? It has five load machines, of which the three steadiest send the traffic.
+
+**The result** is in [the manual](../docs/sizing.md#a-fleet-of-75-machines). A search took 42 and 119 ms, freshness was 117 and 301 ms, and nothing was refused in the eight minutes. The run took 68 core-hours. Recall@20 was 1.0 on 20 searches.
+
+- The first ten seconds took 57 and 763 ms inside the gateways, and only the first two had a search of over 350 ms. The traffic began 75 s after the cluster had opened.
+- The query threads took 18 cores, against 22 for the same items before. The loops took 13.
+- **The load ran at 21,000 items a second a shard,** and four fifths of it were in after 294 s. One shard on a slow machine took the last 50 s of that.
+  The fifth load machine began 230 s late, because my script waited for "Healthy" and the others had already closed the cluster. So the 438 s are not the load's own time.
+- Cutting a zone off cost one second's searches up to 4.4 s, against a must of 1.5. That was not traced.
+- Traffic that began the moment all nodes were ready after a kill of all left no time for the fleet's practice, and 256 searches were refused. Three earlier restarts, with 70 s until the traffic, had refused none.
+- Results pages are still too dear for 5,000 a second: 2,641 were answered.
