@@ -748,6 +748,8 @@ A model that wrote none of the features extended the testers' recorder, which is
 The first and third runs also had [searches by words that failed on healthy nodes](bugs/word-search-waits-for-table-after-table.md).
 Relays need over 40 search nodes, and were not covered. Neither were rehearsals, the ahead-of-time cache, keys or upgrades. No errors were planted to test the extended checker.
 
+With the atomic write's fix, build `4292686a` kept every promise in 2,000 new seeds of the simulator on five nodes (73001 to 75000), and in 60 with collections on nine (from 74001).
+
 Two builds, `e2f92bd8` and `c444e068`, also got copies of one folder of 90,000 items, the same changes and 1,600 random searches. One reply differed, and it said `provisional_scores`.
 
 In a trial of the console in Chromium, a script chose the order and the victims of three faults in secret. The same model, which knew the three kinds, named the slow node, the stalled source and the flooded gateway from the page alone.
