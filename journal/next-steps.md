@@ -19,4 +19,4 @@ What the models that worked on each area would do next, and the traps that they 
 | Freshness | A batch is still acknowledged only when [its slowest shard](slowest-shard.md) has answered, which takes 70 to 100 ms on a fleet, where a shard needs 7. The usual timing then adds two searches. Bulk rows could go through write hubs. | An item must keep its lane, whose writer's seqs order its changes. Report the usual and the direct timing together. |
 | Collections | [Their entry](collections.md) lists what is left. Many have not run on real machines. | The heap for derivations' inputs is for each collection, so it adds up. |
 | OpenSearch's API | [Query trees](query-trees.md) lists what is left. | Nothing of it has run on a fleet of real machines. |
-| The last check | Mend a check: `upgrade` asks for marks from releases that have none, and does not excuse a cursor of 0.1.0. Trace [the five runs that failed on a crowded machine](promise-check.md#the-other-faults-seed-6127). | Starved nodes miss the 5 s without any fault. |
+| The last check | First mend [one promise and three checks that became weaker](strict-checks.md#a-reading-of-all-changes-since-060). Mend a check: `upgrade` asks for marks from releases that have none, and does not excuse a cursor of 0.1.0. Trace [the five runs that failed on a crowded machine](promise-check.md#the-other-faults-seed-6127). | Starved nodes miss the 5 s without any fault. |

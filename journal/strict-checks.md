@@ -52,3 +52,15 @@ The others hold.
 But so the random trial never runs a source with `database`, which is now the usual kind.
 
 The trial failed twice that day, and both times the product was wrong: [once](bugs/delete-of-harmless-verdict-hides-new-item.md) by hiding an item, and [once](bugs/truncated-row-waits-for-next-item.md) by serving a truncated row.
+
+## A reading of all changes since 0.6.0
+
+A model that wrote none of them read the eight fault tests, checkers and timers that lost most lines, the latest changes of other tests, and the guarantees, at `9d9d7e83`. It ran nothing.
+`TwoCopiesTest`, `SimulationTest`, `CopyableIndexes`, `Measurement` and `FaultsCommand` are as strict as they were. `Probes` has the same conditions, but reads a flood's freshness lower. These four are weaker, and are not mended yet.
+
+| Where | What is weaker | The mend |
+|---|---|---|
+| The promise about API keys | A node that has been cut off for over five minutes now takes a revoked key for `recover` too, and not only for status, metrics and `vouch`. A recovery suspends every key but the one that ran it | Let only the admin key of the nodes' credentials run a recovery |
+| `BatchTest` | Its wait for answers that must not come fell from 500 to 150 ms, since a stuck batch is now made again after about 300. No test keeps the later attempts' cuts unconfirmed | Add a case in which no read is ever confirmed, and every search fails and blames the cut |
+| `Inheritance.isLeftOf` | It accepts a dropped link without checking that its parent was harmless. The old check required the exact link | Check the parent |
+| `UnevenScript` | Relays now begin above 40 nodes to ask, so at 75 nodes it freezes a replica and no relay. The relay's case runs only with all faults | Run it at 123 nodes by default |
