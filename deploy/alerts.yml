@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No node answers."
-          runbook: docs/monitoring.md#freshetclusterdown
+          runbook: docs/tasks/monitoring.md#freshetclusterdown
 
       - alert: FreshetStale
         expr: max by (job, collection, group) (freshet_group_unserved_seconds) > 5
@@ -16,7 +16,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Changes to {{ $labels.group }} take over 5 s to become searchable."
-          runbook: docs/monitoring.md#freshetstale
+          runbook: docs/tasks/monitoring.md#freshetstale
 
       - alert: FreshetLookupsStuck
         expr: max by (job, collection, group) (freshet_group_owed_seconds) > 5
@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Items have waited over 5 s for their {{ $labels.group }}."
-          runbook: docs/monitoring.md#freshetlookupsstuck
+          runbook: docs/tasks/monitoring.md#freshetlookupsstuck
 
       - alert: FreshetShardLeaderless
         expr: max by (job, collection) (freshet_shards_leaderless) > 0
@@ -32,7 +32,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A shard takes no writes."
-          runbook: docs/monitoring.md#freshetshardleaderless
+          runbook: docs/tasks/monitoring.md#freshetshardleaderless
 
       - alert: FreshetQueriesFailing
         expr: sum by (job, route) (rate(freshet_http_requests_seconds_count{route=~"POST /v1/(.*/)?search(es)?|GET /v1/(.*/)?items/.*", status=~"429|5.."}[5m]))
@@ -41,14 +41,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Over 1% of the requests to {{ $labels.route }} fail or are refused."
-          runbook: docs/monitoring.md#freshetqueriesfailing
+          runbook: docs/tasks/monitoring.md#freshetqueriesfailing
 
       - alert: FreshetClosedByGap
         expr: max by (job, collection) (freshet_closed_by_gap) == 1
         labels: {severity: page}
         annotations:
           summary: "A source has a gap, so searches and gets are closed."
-          runbook: docs/monitoring.md#freshetclosedbygap
+          runbook: docs/tasks/monitoring.md#freshetclosedbygap
 
       - alert: FreshetSourceStopped
         expr: min by (job, collection, source) (freshet_source_working) == 0
@@ -56,7 +56,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Source {{ $labels.source }} is paused, behind or keeps failing."
-          runbook: docs/monitoring.md#freshetsourcestopped
+          runbook: docs/tasks/monitoring.md#freshetsourcestopped
 
       - alert: FreshetControlUnreachable
         expr: freshet_control_reachable == 0
@@ -64,7 +64,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} does not hear from the control group."
-          runbook: docs/monitoring.md#freshetcontrolunreachable
+          runbook: docs/tasks/monitoring.md#freshetcontrolunreachable
 
       - alert: FreshetOutOfRoom
         expr: freshet_shortage > 0
@@ -72,7 +72,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is short of {{ $labels.resource }}, so its shards refuse to grow."
-          runbook: docs/monitoring.md#freshetoutofroom
+          runbook: docs/tasks/monitoring.md#freshetoutofroom
 
       - alert: FreshetNodeWaiting
         expr: freshet_witnesses_awaited > 0
@@ -80,7 +80,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} waits for its peers to confirm its disk."
-          runbook: docs/monitoring.md#freshetnodewaiting
+          runbook: docs/tasks/monitoring.md#freshetnodewaiting
 
       - alert: FreshetStoreBad
         expr: freshet_stores_bad > 0
@@ -88,7 +88,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "A store of {{ $labels.instance }} is damaged or failing, and has not healed."
-          runbook: docs/monitoring.md#freshetstorebad
+          runbook: docs/tasks/monitoring.md#freshetstorebad
 
       - alert: FreshetStoreFailed
         expr: max_over_time(freshet_raft_store_failures_total[1h]) > 0
@@ -96,7 +96,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A store of {{ $labels.instance }} was damaged or failed within the last hour."
-          runbook: docs/monitoring.md#freshetstorefailed
+          runbook: docs/tasks/monitoring.md#freshetstorefailed
 
       - alert: FreshetNodeDown
         expr: max by (job) (freshet_nodes_down) > 0 or min by (job) (up{job=~"freshet.*"}) == 0
@@ -104,7 +104,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A node is down."
-          runbook: docs/monitoring.md#freshetnodedown
+          runbook: docs/tasks/monitoring.md#freshetnodedown
 
       - alert: FreshetThrottling
         expr: sum by (job, collection) (rate(freshet_changes_total{kind="live", outcome="throttled"}[5m])) > 0
@@ -112,7 +112,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Live writes are being throttled."
-          runbook: docs/monitoring.md#freshetthrottling
+          runbook: docs/tasks/monitoring.md#freshetthrottling
 
       - alert: FreshetSourceNamed
         expr: max by (job, collection) (freshet_sources_stale) > 0
@@ -120,7 +120,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Replies keep naming a source as stale."
-          runbook: docs/monitoring.md#freshetsourcenamed
+          runbook: docs/tasks/monitoring.md#freshetsourcenamed
 
       - alert: FreshetDeadLetters
         expr: max by (job, collection, source) (freshet_source_dead_letters) > 0
@@ -128,14 +128,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Source {{ $labels.source }} has events that could not be used."
-          runbook: docs/monitoring.md#freshetdeadletters
+          runbook: docs/tasks/monitoring.md#freshetdeadletters
 
       - alert: FreshetMissedEvents
         expr: delta(max by (job, collection, group) (freshet_source_audit_repaired)[1h:1m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The source of {{ $labels.group }} made changes that it never sent."
-          runbook: docs/monitoring.md#freshetmissedevents
+          runbook: docs/tasks/monitoring.md#freshetmissedevents
 
       - alert: FreshetDiskFilling
         expr: freshet_disk_free_bytes < 1e9 or predict_linear(freshet_disk_free_bytes[2h], 12 * 3600) < 0
@@ -143,7 +143,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is nearly full, or will be within 12 hours."
-          runbook: docs/monitoring.md#freshetdiskfilling
+          runbook: docs/tasks/monitoring.md#freshetdiskfilling
 
       - alert: FreshetHeapFilling
         expr: freshet_heap_live_ratio > 0.68
@@ -151,7 +151,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The heap of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
-          runbook: docs/monitoring.md#freshetheapfilling
+          runbook: docs/tasks/monitoring.md#freshetheapfilling
 
       - alert: FreshetCertificateExpiring
         expr: min by (job) (freshet_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
@@ -159,4 +159,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The node certificate or its authority expires within 30 days."
-          runbook: docs/monitoring.md#freshetcertificateexpiring
+          runbook: docs/tasks/monitoring.md#freshetcertificateexpiring

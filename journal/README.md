@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their figures, the wrong
 guesses, and the choice. Its figures date from the time of the decision, and a commit that it names
-holds the side that lost or the step described. [Performance](../docs/performance.md) has today's figures.
+holds the side that lost or the step described. [Performance](../docs/reference/performance.md) has today's figures.
 
 | Entry | The question, and the answer |
 |---|---|

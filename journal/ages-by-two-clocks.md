@@ -32,5 +32,5 @@ A sender's own leap must not date its proofs ahead at the leader. So a peer's of
 
 ## What remains
 
-A pause that stops both clocks cannot be seen from inside. [Guarantees](../docs/guarantees.md#never-silently-stale) states that assumption.
+A pause that stops both clocks cannot be seen from inside. [Guarantees](../docs/reference/guarantees.md#never-silently-stale) states that assumption.
 The suspensions were simulated. No real machine was suspended.

@@ -72,7 +72,7 @@ the wait for it used up the whole allowance, and the window stayed near its floo
 | 80 ms, smaller steps | 184; 92*; 95* | 369; 348; 386 |
 
 Neither clever rule beat the plain one, so the allowance is now 50 ms. Three later runs of that code on the same cores did not confirm it. The machine ran two or more threads for each core for much of that time,
-searches waited throughout, and the job ended at 4,000, 18,000 and 30,000 rows a second, with a freshness p99 of 0.5 to 1.0 s. [Performance](../docs/performance.md) has the figures from a quiet machine.
+searches waited throughout, and the job ended at 4,000, 18,000 and 30,000 rows a second, with a freshness p99 of 0.5 to 1.0 s. [Performance](../docs/reference/performance.md) has the figures from a quiet machine.
 
 The same sweep on a quiet machine, with 12 s of warm-up, showed nothing about the rules. All of them loaded 13,000 to 72,000 rows a second on full cores, while 0.2.0 loaded 104,000 to 137,000. Today's nodes need
 much longer to warm up: in another such run the compiler still had 31% of their CPU. Those runs did show that one report of waiting searches cost half a minute, at a recovery of 12% a second. So a lone report now

@@ -11,7 +11,7 @@ The table's form of a value and Debezium's differ for most types, and depend on 
 
 | Option | Result |
 |---|---|
-| Read rows as PostgreSQL's own connector does | Not built. docs/types.md lists values that have two spellings, and each would be a false alarm. Ids of bytes would all look missing. |
+| Read rows as PostgreSQL's own connector does | Not built. docs/reference/types.md lists values that have two spellings, and each would be a false alarm. Ids of bytes would all look missing. |
 | Spell each row as Debezium would, and give it to the source's own reader | Chosen. Paths, versions, lives, flags, loose takedowns and children's keys then have one implementation. |
 
 `ComparedTypesTest` holds 46 columns of PostgreSQL and 33 of MySQL against real Debezium, in four sets of modes, by snapshot and by stream. Its first run found three wrong guesses, all about PostgreSQL:

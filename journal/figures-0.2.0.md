@@ -1,6 +1,6 @@
 # The figures of release 0.2.0
 
-These were its pages on performance and sizing. They are the other side of each comparison in [today's](../docs/performance.md), and hold
+These were its pages on performance and sizing. They are the other side of each comparison in [today's](../docs/reference/performance.md), and hold
 the runs that have not been repeated. "Now" below means 0.2.0.
 
 ## Performance
@@ -11,7 +11,7 @@ and three search copies, real fsync, loopback. The product has since changed onl
 Each run had a fresh seed and passed its checks of the answers, and no run is left out.
 
 Machines differed by up to a factor of two, and one machine drifted by a third or more within an hour, so read the ranges.
-[Benchmarks](../docs/benchmark.md) explains the workload and the timing. [Sizing](../docs/sizing.md) has the figures from many machines, and
+[Benchmarks](../docs/internals/benchmark.md) explains the workload and the timing. [Sizing](../docs/sizing.md) has the figures from many machines, and
 [the promise check](promise-check.md) those under faults.
 
 ### Targets
@@ -203,7 +203,7 @@ an `UPDATE` in PostgreSQL was searchable after 86 ms at p99, and a takedown thro
 ## Sizing
 
 What was measured on up to 96 machines with 50 million items, and a projection to 900 million. Figures for three nodes
-are in [performance.md](../docs/performance.md).
+are in [performance.md](../docs/reference/performance.md).
 
 ### Targets
 
@@ -229,7 +229,7 @@ the machines' own cores, so a saturated node's process got about 1.2 cores. Thei
 On 96 machines the load came from ten processes on four machines.
 
 Each figure is **one run of 30 to 60 s**, too short for merges to settle, with 90 to 300 probes a source. The fault run
-lasted 300 s. Every run's [checks](../docs/benchmark.md#checks) passed unless a line says otherwise, the final state on a sample
+lasted 300 s. Every run's [checks](../docs/internals/benchmark.md#checks) passed unless a line says otherwise, the final state on a sample
 of 3,000 items for each load process. The commits differ, and are named. `cc61e29` was built before its last rebase, on
 `40e77bb`. 
 
@@ -365,7 +365,7 @@ This extends the 96 machines 18-fold at the same density, and **none of it has b
 | Cores for 80,000 changes/s | 25 or more | 50 or more |
 
 Queries set the size, and writes hardly count. Prefer the larger machines: they mean fewer messages for each search and
-each batch. Shards are [split](../docs/cluster.md#splitting-shards) as machines are added.
+each batch. Shards are [split](../docs/tasks/cluster.md#splitting-shards) as machines are added.
 
 What is likely to break first, in order:
 

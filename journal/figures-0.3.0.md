@@ -24,11 +24,11 @@ These stood in the manual until 0.5.0. The targets are those of that release.
 ## Method
 
 Virtual machines with 2 AMD EPYC cores and 8 GiB, in three zones, each with every role, and the default layout: one shard for each three machines. TLS is on everywhere.
-The nodes ran as root, so they could [raise their loop's priority](../docs/deploy.md#busy-cores). Moderation was sent with its values.
+The nodes ran as root, so they could [raise their loop's priority](../docs/tasks/deploy.md#busy-cores). Moderation was sent with its values.
 The network is tunnelled through the machines' own cores, and the machines' work outside the node is a third to a half of the CPU that they use. Their speed varies by a factor of two or more.
-The load came from eight or ten processes on four or five other machines, and [gets past a failed gateway](../docs/benchmark.md) as the Java client does.
+The load came from eight or ten processes on four or five other machines, and [gets past a failed gateway](../docs/internals/benchmark.md) as the Java client does.
 
-Each row is **one run**, and passed its [checks of the answers](../docs/benchmark.md#checks), the final state on a sample. Runs of a minute are too short for merges to settle.
+Each row is **one run**, and passed its [checks of the answers](../docs/internals/benchmark.md#checks), the final state on a sample. Runs of a minute are too short for merges to settle.
 [The journal](fleet-runs.md) has the other runs, the worse ones too.
 
 ```sh

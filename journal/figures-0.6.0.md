@@ -1,6 +1,6 @@
 # The figures of three nodes up to release 0.6.0
 
-These stood in [the manual](../docs/performance.md), whose first lines give their method. The section "Targets" and those after it were not timed with 0.6.0.
+These stood in [the manual](../docs/reference/performance.md), whose first lines give their method. The section "Targets" and those after it were not timed with 0.6.0.
 
 ## Against release 0.5.0
 
@@ -37,7 +37,7 @@ These were measured with 0.5.0.
 | Searches, likewise | 3× | 3.6× | 3.4, 2.5× | **Missed in one run of two** |
 | Changes, against OpenSearch | 10× | 20× | 5.7, 6.2×, on a busy host | **Missed** |
 | Text-only changes, likewise | 5× | 10× | 3.9, 3.2× | **Missed** |
-| Searches of real text, against Solr 10 | 3× | 5× | 2.1×, in [three runs](../docs/performance.md#against-solr-10) | **Missed** |
+| Searches of real text, against Solr 10 | 3× | 5× | 2.1×, in [three runs](../docs/reference/performance.md#against-solr-10) | **Missed** |
 | An idle node | | 300 MB, 1% of a core | 355 to 388 MiB, 3.2 to 4.3% | **Goal missed** |
 
 The other scenarios, single operations and sources were last timed with [0.2.0](figures-0.2.0.md).
@@ -99,7 +99,7 @@ Those runs were made before [the count of words became cheaper](scores-at-the-cu
 
 ## Nodes of eight cores
 
-A large machine takes more changes as [several nodes](../docs/deploy.md#large-machines), and [the journal](processes.md) has first figures for that. The figures here are for one node on each machine.
+A large machine takes more changes as [several nodes](../docs/tasks/deploy.md#large-machines), and [the journal](processes.md) has first figures for that. The figures here are for one node on each machine.
 
 Each cell has one run of `203c4706`, and then one of a build just before `6349f736`. The large nodes had the machine alone, and were measured for 20 s after 30 s.
 The small ones ran beside three other clusters, for 30 to 50 s after at least 60 s.

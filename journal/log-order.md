@@ -48,7 +48,7 @@ The bound is Connect's time in the row's envelope, since the database dates a wh
 What remains cannot be told from the events. Take a snapshot's row S, then an update C without an old row, dated before S was read, and then silence.
 Either C is older and Connect has stalled, or a change was lost and C is the newest. So S stays, and the source is named. Heartbeats would tell the two apart, but they are in another topic, and off by default.
 
-Two assumptions are left, and `docs/kafka.md` states them beside the clocks:
+Two assumptions are left, and `docs/tasks/kafka.md` states them beside the clocks:
 
 - The snapshot at a partition's offset 0 is taken to be exact. One whose first attempt sent nothing there looks the same (the model's seed 184). Doubting every first snapshot would leave a new user's quiet table stale after any update during it.
 - The clocks agree. A change that is under 1.5 s later than the row's reading counts only after 20 s, for their sake.

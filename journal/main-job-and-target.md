@@ -65,4 +65,4 @@ The generator offers 200,000 changes a second with 1.2 cores, measured against a
 - The flood scenario at full size has given a p99 of 1,082, 832, 529, 662 and 1,033 ms as the pacer changed, the last
   three on one build. Its limit of 1 s was left as it is, so it still fails on a slow machine.
 
-`docs/performance.md` has the figures.
+`docs/reference/performance.md` has the figures.

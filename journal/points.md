@@ -16,7 +16,7 @@ A sort by distance tries circles that grow fourfold from 500 m, and keeps the fi
 
 | Request, on a million items | Before, against OpenSearch | After |
 |---|---|---|
-| Within 50 km, the nearest first | 3.6 to 5.3 times | See [the figures](../docs/performance.md#results-pages-against-opensearch) |
+| Within 50 km, the nearest first | 3.6 to 5.3 times | See [the figures](../docs/reference/performance.md#results-pages-against-opensearch) |
 | The nearest 20 of all | 97 and 128 ms | 3 to 7 ms, by the circles alone |
 
 ## What is left

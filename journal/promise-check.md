@@ -4,7 +4,7 @@
 
 The simulator runs the real protocol code, but not the sockets, RocksDB, Lucene, the HTTP layer or the
 lookups. Its checker also sees inside the nodes. So a second check was written from the promises in
-`docs/guarantees.md` by an author of none of the code under test: real processes, HTTP only, and a
+`docs/reference/guarantees.md` by an author of none of the code under test: real processes, HTTP only, and a
 checker that is a pure function of what clients sent and got back.
 
 ## How to judge a history
@@ -582,7 +582,7 @@ The other waited in vain for a source with an unproven first read to be `running
 
 | Runs | Result |
 |---|---|
-| Ten first loads of 60,000 or 100,000 items that one copy indexed, whose rows also replaced earlier rows. The builder, another copy or all nodes were killed during the load, at its end, or as the copies opened. Others met a wiped builder, a live write, an erasure, a split or a second index | Nine passed. The tenth found an erased word in the log, which the script had itself sent again after the erasure. Such a value [may stay](../docs/erasure.md#what-goes-and-what-stays). Without that write the same plan passed |
+| Ten first loads of 60,000 or 100,000 items that one copy indexed, whose rows also replaced earlier rows. The builder, another copy or all nodes were killed during the load, at its end, or as the copies opened. Others met a wiped builder, a live write, an erasure, a split or a second index | Nine passed. The tenth found an erased word in the log, which the script had itself sent again after the erasure. Such a value [may stay](../docs/tasks/erasure.md#what-goes-and-what-stays). Without that write the same plan passed |
 | Loads of 240,000 and 160,000 items, with a second index, a split, a restore and 12 or 14 faults | Passed |
 | Four backups to SeaweedFS, under a kill of one node and of all, a frozen node and a frozen server; then a restore under faults | Passed |
 | Six nodes, of which one ran a fifth of the time while another was struck | Passed. The hubs of a large fleet are left to the simulator |
@@ -695,7 +695,7 @@ On the first build, **2,009 of 2,010** seeds from 1180000 on passed. They covere
 | 415 | The row of `quality` comes again, and is answered `duplicate` |
 | 449 | The delete arrives. It is answered `superseded`, and drops `quality`, which keeps 3 as its floor |
 
-That is [the documented rule](../docs/deletes.md#writes-that-name-no-life), since the value was written while the owner's version was below the delete's.
+That is [the documented rule](../docs/reference/deletes.md#writes-that-name-no-life), since the value was written while the owner's version was below the delete's.
 But `LateDeletes` excuses only changes that were sent before the overtaking row was answered, so it takes the duplicate for a later write. By this reading the checker is wrong, and the product is right.
 The checker was not changed, so that seed still fails on that build.
 
@@ -764,4 +764,4 @@ On that build the flood, of 25 times the usual rate, showed only in the chart an
 - Runs on several machines have no connectors, since the test servers listen only on loopback.
 - A stage of a split may be over before the blow that was aimed at it lands.
 - With separate roles, the assembler or search node that is struck is drawn at random.
-- `docs/fault-tests.md` lists the features that this check leaves out.
+- `docs/internals/fault-tests.md` lists the features that this check leaves out.

@@ -102,7 +102,7 @@ The refined page of the first round was one search, but Searchkit sends three. T
 | A slider's two filters become one range, which halves the passes over its column | 26% for both |
 | The automaton of a typo is declared finite, so Lucene seeks no common ending | 5% |
 
-[The manual](../docs/performance.md#results-pages-against-opensearch) has the figures.
+[The manual](../docs/reference/performance.md#results-pages-against-opensearch) has the figures.
 
 ## What comes next
 

@@ -38,4 +38,4 @@ Remembering the refused rows in the connector fails for a row that was written d
 
 ## What remains
 
-A row that another source writes while the id is deleted is refused, as [the rules of writes](../../docs/writes.md) say. The audit brings it in.
+A row that another source writes while the id is deleted is refused, as [the rules of writes](../../docs/reference/writes.md) say. The audit brings it in.

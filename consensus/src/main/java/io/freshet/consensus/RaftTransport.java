@@ -378,7 +378,7 @@ final class RaftTransport implements Transport {
           .loop()
           .fail(
               new IllegalStateException(
-                  "the log of %s has forked: its leader %s lacks an entry that this node has committed. See 'A fork' in docs/replication.md"
+                  "the log of %s has forked: its leader %s lacks an entry that this node has committed. See 'A fork' in docs/internals/replication.md"
                       .formatted(stored.name(), sender.node())));
       return false;
     }

@@ -23,7 +23,7 @@ public final class StepTimer {
             .register(env.meters());
   }
 
-  /** One of the steps from a gateway to the cut, which {@code docs/monitoring.md} lists. */
+  /** One of the steps from a gateway to the cut, which {@code docs/tasks/monitoring.md} lists. */
   public static StepTimer ofChanges(Environment env, String step) {
     return new StepTimer(env, "freshet.change.step", step);
   }

@@ -174,7 +174,7 @@ public final class Server implements AutoCloseable {
     if (!hasCache) {
       LOG.info(
           "This node has no ahead-of-time cache that fits its JDK and options, so it needs longer to"
-              + " warm up. See 'A cold start' in docs/deploy.md");
+              + " warm up. See 'A cold start' in docs/tasks/deploy.md");
     }
     warmUp.start(
         new Warming.Plan(

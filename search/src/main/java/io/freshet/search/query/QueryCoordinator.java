@@ -188,8 +188,8 @@ public final class QueryCoordinator {
   }
 
   /**
-   * Runs the search that {@code docs/search.md} describes. It parses on the calling thread.
-   * Cancelling the future stops the work on every node.
+   * Runs the search that {@code docs/reference/search.md} describes. It parses on the calling
+   * thread. Cancelling the future stops the work on every node.
    *
    * @param memory holds the hits, until the caller closes it
    */

@@ -481,7 +481,7 @@ final class SearchReplica {
     views.clear();
     loop.fail(
         new IllegalStateException(
-            "the log of shard %d has forked: staging reached sequence %d by other writes than this node has indexed. See 'A fork' in docs/replication.md"
+            "the log of shard %d has forked: staging reached sequence %d by other writes than this node has indexed. See 'A fork' in docs/internals/replication.md"
                 .formatted(shard, sequence)));
   }
 

@@ -14,7 +14,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import tools.jackson.databind.JsonNode;
 
-/** What {@code docs/aggregations.md} says that aggregations give, worked out from records. */
+/**
+ * What {@code docs/reference/aggregations.md} says that aggregations give, worked out from records.
+ */
 final class BruteAggregations {
   private record Bucket(Object key, List<ItemRecord> items) {}
 

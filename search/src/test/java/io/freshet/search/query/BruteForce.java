@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What {@code docs/search.md} says that a request means, worked out item by item from its JSON. It
- * shares no code with the product, and knows only words of lower-case letters. It asks Lucene for
- * their stems.
+ * What {@code docs/reference/search.md} says that a request means, worked out item by item from its
+ * JSON. It shares no code with the product, and knows only words of lower-case letters. It asks
+ * Lucene for their stems.
  */
 final class BruteForce {
   private final JsonNode request;

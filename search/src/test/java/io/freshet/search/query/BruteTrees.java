@@ -19,7 +19,10 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What {@code docs/queries.md} says that a tree means, worked out item by item from its JSON. */
+/**
+ * What {@code docs/reference/queries.md} says that a tree means, worked out item by item from its
+ * JSON.
+ */
 final class BruteTrees {
   private static final double EARTH_METERS = 6_371_008.7714;
 

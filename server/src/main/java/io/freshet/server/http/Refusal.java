@@ -71,7 +71,7 @@ public final class Refusal extends RuntimeException {
               out.writeStringProperty("code", code.name().toLowerCase(Locale.ROOT));
               out.writeStringProperty("message", getMessage());
               out.writeBooleanProperty("retry", ErrorCode.asksForRetry(code.status()));
-              out.writeStringProperty("docs", "docs/http.md#errors");
+              out.writeStringProperty("docs", "docs/reference/http.md#errors");
               out.writeEndObject();
               rest.accept(out);
             })

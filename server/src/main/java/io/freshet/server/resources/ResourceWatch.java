@@ -262,7 +262,7 @@ public final class ResourceWatch implements AutoCloseable {
   private static Level logged(String resource, Level was, Level is) {
     if (is.compareTo(was) > 0) {
       LOG.warn(
-          "This node is {} of {}; see docs/monitoring.md#freshetoutofroom",
+          "This node is {} of {}; see docs/tasks/monitoring.md#freshetoutofroom",
           is.name().toLowerCase(Locale.ROOT),
           resource);
     } else if (is != was && is == Level.ENOUGH) {

@@ -142,7 +142,7 @@ paths:
   /v1/explain/{id}:
     get:
       operationId: explainItem
-      summary: Why an item looks as it does. docs/audit.md explains each key.
+      summary: Why an item looks as it does. docs/tasks/audit.md explains each key.
       x-roles: [admin]
       parameters:
         - {$ref: "#/components/parameters/id"}
@@ -1531,7 +1531,7 @@ components:
         group: {type: string}
         version: {$ref: "#/components/schemas/Version"}
     Query:
-      description: docs/search.md explains each key.
+      description: docs/reference/search.md explains each key.
       type: object
       properties:
         q: {type: string}
@@ -1588,7 +1588,7 @@ components:
       type: object
       additionalProperties: true
     Tree:
-      description: A node of a query tree. docs/queries.md explains each key.
+      description: A node of a query tree. docs/reference/queries.md explains each key.
       type: object
       properties:
         words: {type: string}
@@ -1613,7 +1613,7 @@ components:
         max: {type: number}
         weight: {type: number}
     Aggregation:
-      description: It has one of the first five keys. docs/aggregations.md explains each.
+      description: It has one of the first five keys. docs/reference/aggregations.md explains each.
       type: object
       properties:
         stats: {type: string}

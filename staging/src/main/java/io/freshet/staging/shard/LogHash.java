@@ -73,7 +73,7 @@ public final class LogHash {
     if (stamp.getEntries() > entries
         || (stamp.getEntries() == entries && stamp.getHash() != hash)) {
       throw new IllegalStateException(
-          "a shard's log has forked: before sequence %d, this replica applied other entries than its leader. See 'A fork' in docs/replication.md"
+          "a shard's log has forked: before sequence %d, this replica applied other entries than its leader. See 'A fork' in docs/internals/replication.md"
               .formatted(nextSequence));
     }
     CRC32C checksum = new CRC32C();

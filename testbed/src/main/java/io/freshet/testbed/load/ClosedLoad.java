@@ -3,7 +3,7 @@ package io.freshet.testbed.load;
 import io.freshet.cli.CommandException;
 import java.time.Duration;
 
-/** Keeps a cluster closed during a large first load, as docs/import.md tells users to. */
+/** Keeps a cluster closed during a large first load, as docs/tasks/import.md tells users to. */
 final class ClosedLoad {
   /** With fewer, copying the files takes as long as building once has saved. */
   private static final int LEAST_ITEMS_A_SHARD = 1_000_000;

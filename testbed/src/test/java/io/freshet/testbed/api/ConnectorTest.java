@@ -139,7 +139,7 @@ class ConnectorTest {
         Files.readString(Path.of("src/test/java/io/freshet/testbed/sources/LogFileConnector.java"));
     assertThat(code.lines().count()).isLessThan(200);
     String shown =
-        Files.readString(Path.of("../docs/connectors.md"))
+        Files.readString(Path.of("../docs/tasks/connectors.md"))
             .split("```java\n", -1)[1]
             .split("```", -1)[0];
     assertThat(code.replaceAll("\\s+", " ")).contains(shown.replaceAll("\\s+", " ").strip());

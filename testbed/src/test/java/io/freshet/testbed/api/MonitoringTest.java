@@ -193,7 +193,7 @@ class MonitoringTest {
   void alertsAndDashboardUseMetricsThatExistAndEachAlertHasItsRunbook() throws IOException {
     node.get("/v1/status");
     String alerts = Files.readString(Path.of("../deploy/alerts.yml"));
-    String runbooks = Files.readString(Path.of("../docs/monitoring.md"));
+    String runbooks = Files.readString(Path.of("../docs/tasks/monitoring.md"));
     String used = alerts + Files.readString(Path.of("../deploy/grafana-dashboard.json")) + runbooks;
     // A node without credentials has no certificate to report.
     assertThat(node.get("/metrics").body()).contains(matches("freshet_(?!certificate)\\w+", used));

@@ -67,7 +67,7 @@ class TutorialTest {
         KafkaBroker kafka = new KafkaBroker()) {
       postgres.execute(PostgresServer.DATABASE, "create database shop");
       String tutorial =
-          Files.readString(Path.of("../docs/tutorial.md"))
+          Files.readString(Path.of("../docs/starting/tutorial.md"))
               .replace(":5432", ":" + URI.create(postgres.url("shop")).getPort())
               .replace("127.0.0.1:9092", kafka.address());
       int replies = 0;

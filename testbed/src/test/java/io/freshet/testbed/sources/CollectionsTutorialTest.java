@@ -47,7 +47,7 @@ class CollectionsTutorialTest {
         KafkaConnect connect = new KafkaConnect(kafka)) {
       postgres.execute(PostgresServer.DATABASE, "create database " + DATABASE);
       String page =
-          Files.readString(Path.of("../docs/collections-tutorial.md"))
+          Files.readString(Path.of("../docs/starting/collections-tutorial.md"))
               .replace("5432", Integer.toString(URI.create(postgres.url(DATABASE)).getPort()))
               .replace("127.0.0.1:9092", kafka.address())
               .replace("http://127.0.0.1:8083", connect.url());

@@ -12,7 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes a {@link Summary} as {@code docs/aggregations.md} shows it. */
+/** Writes a {@link Summary} as {@code docs/reference/aggregations.md} shows it. */
 public final class SummaryJson {
   private SummaryJson() {}
 

@@ -1,5 +1,5 @@
 /**
- * A read-only subset of OpenSearch's API, as {@code docs/opensearch.md} lists it.
+ * A read-only subset of OpenSearch's API, as {@code docs/reference/opensearch.md} lists it.
  *
  * <p>A request is translated into Freshet's own JSON, once for each collection that it names, and
  * then passes every check that such a search does. So nothing here decides what a caller may see.

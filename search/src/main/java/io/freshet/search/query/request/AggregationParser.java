@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Reads the aggregations of one search. {@code docs/aggregations.md} describes them. */
+/** Reads the aggregations of one search. {@code docs/reference/aggregations.md} describes them. */
 final class AggregationParser {
   static final String KEY = "aggregations";
 

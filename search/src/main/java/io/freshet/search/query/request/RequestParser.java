@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Reads the body of a search. {@code docs/search.md} describes it. */
+/** Reads the body of a search. {@code docs/reference/search.md} describes it. */
 public final class RequestParser {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
   public static final Duration DEFAULT_WAITING_TIMEOUT = Duration.ofSeconds(10);

@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Reads the query trees of one search, and counts their size together. {@code docs/queries.md}
- * describes them.
+ * Reads the query trees of one search, and counts their size together. {@code
+ * docs/reference/queries.md} describes them.
  */
 final class TreeParser {
   private static final String WEIGHT = "weight";
