@@ -695,7 +695,7 @@ On the first build, **2,009 of 2,010** seeds from 1180000 on passed. They covere
 | 415 | The row of `quality` comes again, and is answered `duplicate` |
 | 449 | The delete arrives. It is answered `superseded`, and drops `quality`, which keeps 3 as its floor |
 
-That is [the documented rule](../docs/reference/deletes.md#writes-that-name-no-life), since the value was written while the owner's version was below the delete's.
+That is [the documented rule](../docs/reference/reusing-ids.md#writes-that-name-no-life), since the value was written while the owner's version was below the delete's.
 But `LateDeletes` excuses only changes that were sent before the overtaking row was answered, so it takes the duplicate for a later write. By this reading the checker is wrong, and the product is right.
 The checker was not changed, so that seed still fails on that build.
 
