@@ -8,19 +8,16 @@ final class ClosedLoad {
   /** With fewer, copying the files takes as long as building once has saved. */
   private static final int LEAST_ITEMS_A_SHARD = 1_000_000;
 
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final Duration PATIENCE_WITH_OTHER_PARTS = Duration.ofMinutes(1);
   private static final Duration PATIENCE_WITH_THE_COPIES = Duration.ofMinutes(30);
   private static final int ATTEMPTS_TO_BEGIN = 20;
 
   private final Plan plan;
   private final Target target;
-  private final Http http;
 
   ClosedLoad(Plan plan, Target target) {
     this.plan = plan;
     this.target = target;
-    http = target.http();
   }
 
   /** False if the load is small, the cluster has items already, or its release cannot do it. */
@@ -28,34 +25,36 @@ final class ClosedLoad {
     if (plan.items() / target.shards() < LEAST_ITEMS_A_SHARD) {
       return false;
     }
-    Http.Reply reply = post("/v1/load/begin");
+    Observer observer = new Observer(target.http());
+    Http.Reply reply = observer.post("/v1/load/begin");
     for (int left = ATTEMPTS_TO_BEGIN; left > 1 && reply.isPassingFailure(); left--) {
-      pause();
-      reply = post("/v1/load/begin");
+      observer.pause();
+      reply = observer.post("/v1/load/begin");
     }
     return reply.isOk();
   }
 
   /** Returns once the cluster is open. It stays closed for as long as other parts add items. */
   void finish() {
+    Observer observer = new Observer(target.http());
     long deadline = System.nanoTime() + PATIENCE_WITH_OTHER_PARTS.toNanos();
     for (long most = 0;
         plan.parts() > 1 && most < plan.items() && System.nanoTime() - deadline < 0; ) {
-      long items = items();
+      long items = itemsIn(observer.status());
       if (items > most) {
         most = items;
         deadline = System.nanoTime() + PATIENCE_WITH_OTHER_PARTS.toNanos();
       }
-      pause();
+      observer.pause();
     }
     deadline = System.nanoTime() + PATIENCE_WITH_THE_COPIES.toNanos();
-    for (Http.Reply reply = post("/v1/load/finish");
+    for (Http.Reply reply = observer.post("/v1/load/finish");
         !isOpen(reply);
-        reply = post("/v1/load/finish")) {
+        reply = observer.post("/v1/load/finish")) {
       if (System.nanoTime() - deadline > 0) {
         throw new CommandException("the cluster did not open after its load: " + reply);
       }
-      pause();
+      observer.pause();
     }
   }
 
@@ -63,8 +62,7 @@ final class ClosedLoad {
     return reply.isOk() && reply.json().path("state").asString().equals("open");
   }
 
-  private long items() {
-    Http.Reply status = http.get(Http.ANY, "/v1/status");
+  private static long itemsIn(Http.Reply status) {
     return !status.isOk()
         ? 0
         : status
@@ -73,14 +71,5 @@ final class ClosedLoad {
             .valueStream()
             .mapToLong(shard -> shard.path("items").asLong(0))
             .sum();
-  }
-
-  private Http.Reply post(String path) {
-    return http.call(Http.ANY, "POST", path, new byte[0]);
-  }
-
-  /** Each look asks every shard, so a fleet gets fewer. */
-  private void pause() {
-    Tasks.sleep(BETWEEN_LOOKS.plusMillis(5L * http.nodes()));
   }
 }

@@ -119,6 +119,9 @@ public final class Driver {
     long began = System.nanoTime();
     ClosedLoad closed = new ClosedLoad(plan, target);
     boolean isClosed = mayClose && closed.begin();
+    if (isClosed) {
+      listener.accept("the cluster is closed for the load");
+    }
     new InitialLoad(plan, sender).run(listener);
     if (isClosed) {
       listener.accept("these items are in, and the closed cluster now copies its files");

@@ -35,9 +35,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) implements Target {
   static final String SEARCH = "/v1/search";
-  private static final String STATUS = "/v1/status";
   private static final int STATUS_ATTEMPTS = 20;
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
   private static final byte[] APPLIED = "{\"outcome\":\"applied\",".getBytes(UTF_8);
   private static final double SAME_VECTOR = 0.99;
   private static final Map<String, Outcome> OUTCOMES =
@@ -45,25 +43,25 @@ public record FreshetTarget(Http http, Catalogue catalogue, boolean vectors) imp
 
   @Override
   public int shards() {
-    Http.Reply status = http.get(Http.ANY, STATUS);
+    Observer observer = new Observer(http);
+    Http.Reply status = observer.status();
     for (int left = STATUS_ATTEMPTS; left > 1 && status.isPassingFailure(); left--) {
-      Tasks.sleep(BETWEEN_LOOKS);
-      status = http.get(Http.ANY, STATUS);
+      observer.pause();
+      status = observer.status();
     }
     return status.isOk() ? Math.max(1, status.json().path("shards").size()) : 1;
   }
 
-  /** Each look asks every shard, so a fleet gets fewer. */
   @Override
   public void awaitCopies() {
     long deadline = System.nanoTime() + Duration.ofMinutes(5).toNanos();
-    while (mayHaveCopyBehind() && System.nanoTime() - deadline < 0) {
-      Tasks.sleep(BETWEEN_LOOKS.plusMillis(5L * http.nodes()));
+    Observer observer = new Observer(http);
+    while (mayHaveCopyBehind(observer.status()) && System.nanoTime() - deadline < 0) {
+      observer.pause();
     }
   }
 
-  private boolean mayHaveCopyBehind() {
-    Http.Reply status = http.get(Http.ANY, STATUS);
+  private static boolean mayHaveCopyBehind(Http.Reply status) {
     String problems = status.isOk() ? status.json().path("problems").toString() : "";
     return status.isPassingFailure()
         || problems.contains("s search copy on ")
