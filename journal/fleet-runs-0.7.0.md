@@ -187,3 +187,9 @@ Two of the four load machines lost up to half of their cores to their hosts, and
 - Cutting a zone off cost one second's searches up to 4.4 s, against a must of 1.5. That was not traced.
 - Traffic that began the moment all nodes were ready after a kill of all left no time for the fleet's practice, and 256 searches were refused. Three earlier restarts, with 70 s until the traffic, had refused none.
 - Results pages are still too dear for 5,000 a second: 2,641 were answered.
+
+## The full size
+
+**The question.** Do 384 machines hold 900 million items and meet Quillmarket's musts? Three things can be seen only at this size: a closed load of 128 shards, relays over full shards, and a full machine's page cache beside the whole traffic.
+The run loads the items, and then imports 200 million rows beside 80,000 changes and 5,000 searches a second. It goes on with twice the searches, results pages, an emptied, a frozen and a killed machine, a zone that is cut off, and a power cut of all.
+Six machines rehearse the script first.

@@ -138,6 +138,7 @@ public final class Driver {
    * @param surelySent the changes from here on may be missing, and are sent first
    */
   public void resume(long surelySent, long nextChange, Mix mix) {
+    ledger.reserve();
     ChangeStream stream = new ChangeStream(plan.seed(), plan.items(), mix);
     LongStream.range(0, surelySent)
         .parallel()

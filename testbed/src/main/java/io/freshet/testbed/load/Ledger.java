@@ -6,6 +6,7 @@ import io.freshet.testbed.workload.Write;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /** The highest acknowledged version of each group of this part's items, in 48 bytes an item. */
 final class Ledger {
@@ -20,6 +21,13 @@ final class Ledger {
 
   Ledger(Plan plan) {
     this.plan = plan;
+  }
+
+  /** Takes its memory now. A large ledger would otherwise take gigabytes in a run's first seconds. */
+  void reserve() {
+    IntStream.range(0, Math.ceilDiv(plan.items() / plan.parts(), PAGE_ITEMS))
+        .parallel()
+        .forEach(page -> page(page * PAGE_ITEMS * plan.parts()));
   }
 
   void acknowledged(Write write) {
