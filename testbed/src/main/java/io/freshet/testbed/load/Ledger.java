@@ -23,7 +23,9 @@ final class Ledger {
     this.plan = plan;
   }
 
-  /** Takes its memory now. A large ledger would otherwise take gigabytes in a run's first seconds. */
+  /**
+   * Takes its memory now. A large ledger would otherwise take gigabytes in a run's first seconds.
+   */
   void reserve() {
     IntStream.range(0, Math.ceilDiv(plan.items() / plan.parts(), PAGE_ITEMS))
         .parallel()

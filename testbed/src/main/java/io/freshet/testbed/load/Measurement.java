@@ -87,6 +87,13 @@ public final class Measurement {
   /** The queries' microseconds again, by the period in which they were due. */
   private final SortedMap<Integer, Histogram> queryPeriods = new ConcurrentSkipListMap<>();
 
+  /** How many of the queries that were due in each second failed. */
+  private final SortedMap<Integer, Long> failedQueries = new ConcurrentSkipListMap<>();
+
+  void countFailedQueries(int second, long amount) {
+    failedQueries.merge(second, amount, Long::sum);
+  }
+
   public void count(String name, long amount) {
     counters.merge(name, amount, Long::sum);
   }
@@ -248,6 +255,7 @@ public final class Measurement {
     queryPeriods.forEach((period, all) ->
         json.withObjectProperty("query_histograms").put(period.toString(), encode(all)));
     json.putPOJO("query_ms_each_ten_seconds", queryTimesByPeriod());
+    json.putPOJO("failed_queries_by_second", failedQueries);
     timeline.forEach((name, seconds) -> {
       ArrayNode worst = json.withObjectProperty("worst_ms_each_second").putArray(name);
       IntStream.rangeClosed(0, seconds.lastKey())
@@ -268,6 +276,10 @@ public final class Measurement {
     for (Map.Entry<String, JsonNode> period : detailed.path("query_histograms").properties()) {
       queryPeriod(Integer.parseInt(period.getKey())).add(decode(period.getValue()));
     }
+    detailed
+        .path("failed_queries_by_second")
+        .forEachEntry(
+            (second, count) -> countFailedQueries(Integer.parseInt(second), count.asLong()));
     detailed
         .path("worst_ms_each_second")
         .forEachEntry((name, seconds) ->

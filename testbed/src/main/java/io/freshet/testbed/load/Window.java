@@ -51,6 +51,9 @@ public final class Window {
       measurement.count(counter, amount);
       measurement.count(counter + "." + cause, amount);
       measurement.example(counter + "." + cause, example);
+      if (counter.equals(Measurement.FAILED_QUERIES)) {
+        measurement.countFailedQueries(secondOf(due), amount);
+      }
     }
   }
 
@@ -75,8 +78,12 @@ public final class Window {
   /** Records a time of something, if that was due while the window was open. */
   void time(String name, long due, long nanos) {
     if (holds(due)) {
-      measurement.time(name, (int) TimeUnit.NANOSECONDS.toSeconds(due - opens), nanos);
+      measurement.time(name, secondOf(due), nanos);
     }
+  }
+
+  private int secondOf(long time) {
+    return (int) TimeUnit.NANOSECONDS.toSeconds(time - opens);
   }
 
   private boolean holds(long time) {
