@@ -39,6 +39,11 @@ public final class Rebuilds {
   private static final Duration TICK = Duration.ofMillis(200);
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** Of a hundred busy shards, some are late for any one look, and would keep a cluster closed. */
+  private static final int LOOKS_AT_A_SHARD = 3;
+
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(300);
+
   /** For the queries that were on their way to the old index when their gateway switched. */
   private static final Duration GRACE = Duration.ofSeconds(1);
 
@@ -190,12 +195,26 @@ public final class Rebuilds {
   private CompletableFuture<List<Integer>> shardsThatFail(Predicate<BuildStanding> test) {
     ClusterMap map = requireNonNull(cluster.map());
     long index = requireNonNull(map.configuration()).index();
-    return Futures.all(map.shards().stream().map(shard -> ask(shard, index)).toList())
-        .thenApply(standings ->
-            IntStream.range(0, standings.size())
-                .filter(place -> !test.test(standings.get(place)))
+    return Futures.all(
+            map.shards().stream()
+                .map(shard -> passes(shard, index, test, LOOKS_AT_A_SHARD))
+                .toList())
+        .thenApply(passed ->
+            IntStream.range(0, passed.size())
+                .filter(place -> !passed.get(place))
                 .mapToObj(place -> map.shards().get(place).shard())
                 .toList());
+  }
+
+  private CompletableFuture<Boolean> passes(
+      Placement shard, long index, Predicate<BuildStanding> test, int looks) {
+    return ask(shard, index)
+        .thenApply(test::test)
+        .thenCompose(passed ->
+            passed || looks == 1
+                ? completedFuture(passed)
+                : Futures.delay(env.loop(), BETWEEN_LOOKS)
+                    .thenCompose(_ -> passes(shard, index, test, looks - 1)));
   }
 
   private CompletableFuture<BuildStanding> ask(Placement placement, long index) {

@@ -1,7 +1,9 @@
 package io.freshet.testbed.simulate;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.assembly.wire.BuildQuestion;
 import io.freshet.model.config.Restoring;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.staging.Origin;
@@ -114,6 +116,21 @@ class BuiltOnceTest extends SimulatedLoad {
 
     assertThat(installs.sum()).isZero();
     finishTheClosedLoad();
+  }
+
+  @Test
+  void shardThatMissesOneLookDoesNotKeepTheClusterClosed() {
+    beginTheLoad(Restoring.BUILDING_ONCE);
+    finishTheClosedLoad();
+    SimulatedNode gateway = follower();
+    Duration until = world.now().plusMillis(500);
+    world
+        .network()
+        .drop(
+            message -> message.body() instanceof BuildQuestion && world.now().compareTo(until) < 0);
+
+    assertThat(world.await(requireNonNull(cluster.nodeOn(gateway)).rebuilds().shardsOnOneCopy()))
+        .isEmpty();
   }
 
   /** The builder's disk has none of the rows, so each of the other two must have them all. */
