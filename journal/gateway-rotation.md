@@ -58,7 +58,7 @@ record. Solr then took 17 slices, and its turns gave 3,900, 4,070 and 4,100.
 
 ## An earlier run of the comparison
 
-`b327763` ran once in the way that [the performance page](../docs/reference/performance.md#against-opensearch) describes, at 60 s a figure, to prove the commands.
+`b327763` ran once in the way that [the performance page](../docs/reference/performance.md#writes-against-opensearch) describes, at 60 s a figure, to prove the commands.
 
 | A second | `b327763` | 0.2.0 | OpenSearch |
 |---|---|---|---|
