@@ -1,5 +1,7 @@
 package io.freshet.control;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,16 +10,20 @@ import io.freshet.runtime.Futures;
 import io.freshet.runtime.NodeId;
 import io.freshet.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control plane of a fleet that is too large for the leader to talk to every node. */
@@ -44,6 +50,10 @@ class DeputiesTest {
         });
     IntStream.range(0, size).forEach(cluster::add);
     cluster.settle();
+  }
+
+  private static int zoneOf(String name) {
+    return Integer.parseInt(name.substring(1)) % 3;
   }
 
   private int mostPeers() {
@@ -95,8 +105,10 @@ class DeputiesTest {
     assertThat(mostPeers()).as("a seed meets its third").isLessThan(220);
 
     peers.clear();
+    deputies.clear();
     world.runFor(Duration.ofSeconds(5));
-    assertThat(deputies).hasSize(20);
+    assertThat(deputies.stream().collect(groupingBy(DeputiesTest::zoneOf, counting())).values())
+        .containsExactlyInAnyOrder(7L, 7L, 6L);
     assertThat(mostPeers()).isLessThan(40);
     assertThat(cluster.running())
         .allMatch(name ->
@@ -113,7 +125,7 @@ class DeputiesTest {
   @ValueSource(longs = {1, 2, 3})
   void aThirdIsLostWithTheLeaderAndNoOtherNodeIsAccused(long seed) {
     start(seed, 150);
-    int zone = Integer.parseInt(cluster.controlLeader().substring(1)) % 3;
+    int zone = zoneOf(cluster.controlLeader());
     List<String> lost =
         IntStream.range(0, 150).filter(i -> i % 3 == zone).mapToObj(i -> "n" + i).toList();
     watchAccusations();
@@ -126,6 +138,33 @@ class DeputiesTest {
     cluster.settle();
     assertThat(accused).hasSameElementsAs(lost);
     cluster.assertReplicasMatchPlacement();
+  }
+
+  /** A node's requests stop once it has gone for 1.5 s without a read of the API keys. */
+  @ParameterizedTest
+  @CsvSource({"1, 150", "2, 150", "13, 384"})
+  void noReadWaitsLongForAZoneThatIsLostWithTheLeader(long seed, int size) {
+    start(seed, size);
+    int zone = zoneOf(cluster.controlLeader());
+    List<String> left = new ArrayList<>();
+    for (int i = 0; i < size; i++) {
+      if (i % 3 == zone) {
+        world.node("n" + i).pause();
+      } else {
+        left.add("n" + i);
+      }
+    }
+
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int tenth = 0; tenth < 15; tenth++) {
+      if (tenth % 3 == 0) {
+        left.forEach(name -> reads.add(cluster.control(name).metadata().get("key")));
+      }
+      world.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(reads.stream().filter(read -> read.state() != Future.State.SUCCESS).count())
+        .isZero();
   }
 
   @Test

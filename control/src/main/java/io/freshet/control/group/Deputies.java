@@ -1,11 +1,15 @@
 package io.freshet.control.group;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.freshet.control.layout.Layout;
 import io.freshet.control.wire.Member;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,7 +34,8 @@ public final class Deputies {
   }
 
   /**
-   * The deputies from now on. One that is fit stays, since its nodes would have to move.
+   * The deputies from now on. The zones have about as many each, so that the loss of one leaves
+   * most. Within its zone's share, one that is fit stays, since its nodes would have to move.
    *
    * @param heardLately only such a node is newly appointed
    */
@@ -42,16 +47,26 @@ public final class Deputies {
     // A new cluster appoints them all at once, or the first few would get every node that joins.
     int size = Math.max(members.size(), layout.shards().isEmpty() ? layout.policy().getNodes() : 0);
     Set<String> controllers = new HashSet<>(Layout.holders(layout.controllers()));
-    return members.stream()
-        .filter(member -> member.getAlive() && !member.getDraining())
-        .filter(member -> !controllers.contains(member.getAddress()))
-        .filter(member ->
-            layout.member(member.getAddress()).getDeputy() || heardLately.test(member.getAddress()))
-        .sorted(
-            Comparator.comparing((Member member) -> !layout.member(member.getAddress()).getDeputy())
-                .thenComparing(Member::getSlow)
-                // Neighbours by address tend to share a zone, and to be restarted together.
-                .thenComparingInt(member -> Integer.reverse(member.getAddress().hashCode())))
+    List<Member> fittestFirst =
+        members.stream()
+            .filter(member -> member.getAlive() && !member.getDraining())
+            .filter(member -> !controllers.contains(member.getAddress()))
+            .filter(member ->
+                layout.member(member.getAddress()).getDeputy()
+                    || heardLately.test(member.getAddress()))
+            .sorted(
+                Comparator.comparing(
+                        (Member member) -> !layout.member(member.getAddress()).getDeputy())
+                    .thenComparing(Member::getSlow)
+                    // Neighbours by address tend to share a zone, and to be restarted together.
+                    .thenComparingInt(member -> Integer.reverse(member.getAddress().hashCode())))
+            .toList();
+    Multiset<String> zones = HashMultiset.create();
+    Map<String, Integer> placeInZone = new HashMap<>();
+    fittestFirst.forEach(
+        member -> placeInZone.put(member.getAddress(), zones.add(member.getZone(), 1)));
+    return fittestFirst.stream()
+        .sorted(Comparator.comparing(member -> placeInZone.get(member.getAddress())))
         .limit((long) Math.ceil(Math.sqrt(size)))
         .map(Member::getAddress)
         .collect(Collectors.toSet());

@@ -32,10 +32,14 @@ final class DeputyChoice {
   private boolean searching;
   private @Nullable NodeId proven;
 
+  /** Until then the deputy that ended a search goes before those that rank higher. */
+  private long provenLeadsUntil;
+
   DeputyChoice(Environment env, LocalLayout local) {
     this.env = env;
     this.local = local;
     directUntil = env.loop().nanoTime();
+    provenLeadsUntil = directUntil;
   }
 
   /** Null if this node speaks to the leader itself. */
@@ -45,13 +49,15 @@ final class DeputyChoice {
       return null;
     }
     doubtedUntil.values().removeIf(until -> now - until >= 0);
-    return undoubted().findFirst().orElse(null);
+    return now - provenLeadsUntil < 0 && undoubted().anyMatch(node -> node.equals(proven))
+        ? proven
+        : undoubted().findFirst().orElse(null);
   }
 
   /**
    * The deputies to try beside the chosen one, until it answers. After a failure those are several,
-   * since many may have failed together and trying them in turn would outlast the leader's
-   * patience. After a mere change of choice it is the last that answered.
+   * and of other zones, since many may have failed together and trying them in turn would outlast
+   * the leader's patience. After a mere change of choice it is the last that answered.
    */
   List<NodeId> spares() {
     NodeId chosen = deputy();
@@ -59,18 +65,30 @@ final class DeputyChoice {
       return List.of();
     }
     if (searching) {
-      return undoubted().skip(1).limit(SPARES).toList();
+      return undoubted()
+          .filter(node -> !node.equals(chosen))
+          .sorted(Comparator.comparing(node -> zoneOf(node).equals(zoneOf(chosen))))
+          .limit(SPARES)
+          .toList();
     }
     return proven == null || proven.equals(chosen) ? List.of() : List.of(proven);
+  }
+
+  private String zoneOf(NodeId node) {
+    return local.latest().member(node.address()).getZone();
   }
 
   private Stream<NodeId> undoubted() {
     return ranked().stream().filter(node -> !doubtedUntil.containsKey(node));
   }
 
+  /** A search ends with the first that answers, since the chosen one may be lost too. */
   void answered(NodeId node) {
-    if (node.equals(deputy())) {
+    if (searching && deputy() != null && undoubted().anyMatch(node::equals)) {
+      provenLeadsUntil = env.loop().nanoTime() + DOUBT_NANOS;
       searching = false;
+      proven = node;
+    } else if (node.equals(deputy())) {
       proven = node;
     }
   }

@@ -66,6 +66,7 @@ public final class LeaderLink {
     samples = new SampleRelay(env.loop());
     deputies = new DeputyChoice(env, local);
     env.rpc().useCarriers(this::carriersTo);
+    local.onChange(this::followDeputy);
     // So that a fleet's new nodes do not all ask the same seed.
     guesses = env.self().address().hashCode();
     pausedUntilNanos = env.loop().nanoTime();
@@ -145,6 +146,16 @@ public final class LeaderLink {
     NodeId target = target();
     List.copyOf(calls).stream().filter(call -> !target.equals(call.sentTo)).forEach(Call::send);
     targetListeners.forEach(Runnable::run);
+  }
+
+  /** No call stays with a deputy that this node has left, since that one may be gone. */
+  private void followDeputy() {
+    NodeId deputy = calls.isEmpty() ? null : deputies.deputy();
+    if (deputy != null) {
+      List.copyOf(calls).stream()
+          .filter(call -> call.sentTo != null && !deputy.equals(call.sentTo))
+          .forEach(Call::send);
+    }
   }
 
   /** Sends a request again and again until the leader answers, or fails at the limit. */
@@ -242,6 +253,9 @@ public final class LeaderLink {
             samples.answered(sent.getSamplesMap());
             answeredBy(to, reply);
             answer.complete(reply);
+            if (sent.hasHeartbeat()) {
+              followDeputy();
+            }
           }
         },
         failure -> fail.accept(String.valueOf(failure.getMessage())));

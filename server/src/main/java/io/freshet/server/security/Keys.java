@@ -50,7 +50,11 @@ public final class Keys {
   public static final Duration LEASE = Duration.ofMinutes(5);
 
   static final Duration MAX_AGE = Duration.ofSeconds(2);
-  private static final Duration REFRESH_AGE = Duration.ofSeconds(1);
+
+  /** It leaves a read the time in which a fleet's node finds another way to the control leader. */
+  private static final Duration REFRESH_AGE = Duration.ofMillis(500);
+
+  private static final Duration ASK_AGAIN_AGE = Duration.ofSeconds(1);
 
   /** Bounds the age of the copy that an outage leaves an idle node with. */
   private static final Duration IDLE_REFRESH = Duration.ofSeconds(30);
@@ -223,7 +227,7 @@ public final class Keys {
     CompletableFuture<Void> asked = CompletableFuture.allOf();
     if (!known.reachable()
         && known.byDigest().containsKey(digest)
-        && age >= REFRESH_AGE.toNanos()) {
+        && age >= ASK_AGAIN_AGE.toNanos()) {
       CompletableFuture<Void> question = askPeers();
       asked = age >= MAX_AGE.toNanos() ? question : asked;
     }
