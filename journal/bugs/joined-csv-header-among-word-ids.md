@@ -23,7 +23,7 @@ One reading must be wrong for one of the two users, and the first is the one tha
 
 ## The test
 
-`TypedRowsTest.countryOrLanguageIsNoHeader` holds the reading that CSV defines. The [limits of an import](../../docs/tasks/import.md#limits) state it, and `LaterHeaders` gets no more refusals.
+`TypedRowsTest.countryOrLanguageIsNoHeader` holds the reading that CSV defines. The [limits of an import](../../docs/reference/import-formats.md#limits) state it, and `LaterHeaders` gets no more refusals.
 
 ## The cost
 
