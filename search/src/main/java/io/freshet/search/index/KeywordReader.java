@@ -45,6 +45,10 @@ public final class KeywordReader {
   /** So many of the leads are surely there. Another reader may have numbered further values. */
   private int knownValues;
 
+  /** Keeps the compiler from dropping reads that are made only to fill the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   KeywordReader(ColumnarView view, FieldRef field, KeywordIndex.View keywords) {
     this.view = view;
     this.field = field;
@@ -275,6 +279,11 @@ public final class KeywordReader {
     return numbers[index];
   }
 
+  /** By index, as {@link #number} gives them. The next read overwrites them. */
+  public int[] numbers() {
+    return numbers;
+  }
+
   /** Every number that has been read is below this. */
   public int numberLimit() {
     return leads.length;
@@ -288,6 +297,15 @@ public final class KeywordReader {
       }
     }
     return leads[number];
+  }
+
+  /** Brings the leads of the first so many numbers into the cache, with misses that overlap. */
+  public void touchLeads(int[] wanted, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += wanted[i] < leads.length ? leads[wanted[i]] : 0;
+    }
+    touched = sum;
   }
 
   private void takeLeads() {

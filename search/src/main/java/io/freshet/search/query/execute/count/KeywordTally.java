@@ -11,7 +11,6 @@ import io.freshet.search.query.execute.segments.MatchCollector;
 import io.freshet.search.query.execute.segments.Ordinals;
 import io.freshet.search.query.execute.segments.Segment;
 import io.freshet.search.query.execute.segments.SegmentCache;
-import io.freshet.search.query.execute.segments.WindowKeywords;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
 import java.io.IOException;
@@ -34,11 +33,16 @@ final class KeywordTally implements Counts.Tally {
   /** A list of so many takes less room than a bit for each of a large shard's items. */
   private static final int MOST_MATCHES_LISTED = 8192;
 
+  /** With fewer in a window, reading each one's keywords costs less than finding the window's. */
+  private static final int LEAST_MATCHES_IN_A_WINDOW = 16;
+
   /** Where more of a window's docs match, the others are fewer to count. */
   private static final int MOST_MATCHES_COUNTED = (int) (0.55 * DocSet.WINDOW);
 
   /** About the share of counting all docs that their totals spare a search. */
   private static final double SHARE_SPARED_BY_TOTALS = 0.5;
+
+  private static final int OFFERED_AT_ONCE = 128;
 
   private record Window(Object era, int base) {}
 
@@ -67,7 +71,7 @@ final class KeywordTally implements Counts.Tally {
     final IntsRefBuilder firstMatches = new IntsRefBuilder();
     final BitSet matches = new BitSet();
 
-    int[] counts = {};
+    final KeywordCounts counts = new KeywordCounts();
 
     ShardCounts(KeywordReader keywords) {
       this.keywords = keywords;
@@ -79,20 +83,23 @@ final class KeywordTally implements Counts.Tally {
           segment.contents().dictionary().identity() == null ? null : keywords.era();
       int[] sizes = docs.sizesByWindow();
       List<WindowKeywords> crowded = new ArrayList<>();
+      DocBits changedDocs = era == null ? null : keywords.changedDocs(era, segment.leaf());
       for (int window = 0; window < sizes.length; window++) {
         int base = window * DocSet.WINDOW;
         WindowKeywords listed =
-            era == null || sizes[window] == 0 ? null : listed(segment, base, sizes[window], era);
+            era == null || sizes[window] < LEAST_MATCHES_IN_A_WINDOW
+                ? null
+                : listed(segment, base, sizes[window], era);
         if (listed == null || era == null) {
           docs.forEachIn(base, doc -> readLater(segment.ordinal(doc)));
         } else if (sizes[window] > MOST_MATCHES_COUNTED) {
           crowded.add(listed);
         } else {
-          listed.add(select(listed, segment, docs, era), counts);
+          listed.add(select(listed, segment, docs, era, changedDocs), counts);
         }
       }
       if (era != null && !crowded.isEmpty()) {
-        addCrowded(crowded, segment, docs, era);
+        addCrowded(crowded, segment, docs, era, changedDocs);
       }
     }
 
@@ -118,18 +125,25 @@ final class KeywordTally implements Counts.Tally {
     }
 
     private long[] select(
-        WindowKeywords listed, Segment segment, DocBits docs, KeywordReader.Era era) {
+        WindowKeywords listed,
+        Segment segment,
+        DocBits docs,
+        KeywordReader.Era era,
+        @Nullable DocBits changedDocs) {
       long[] window = Batch.ofThisThread().window();
-      DocBits changedDocs = keywords.changedDocs(era, segment.leaf());
       listed.select(segment, docs, era.changed(), changedDocs, window, this::readLater);
       return window;
     }
 
     /** Starts from the totals of these windows, if the same ones are often crowded together. */
     private void addCrowded(
-        List<WindowKeywords> windows, Segment segment, DocBits docs, KeywordReader.Era era) {
+        List<WindowKeywords> windows,
+        Segment segment,
+        DocBits docs,
+        KeywordReader.Era era,
+        @Nullable DocBits changedDocs) {
       int[] totals =
-          counts.length > windows.size() * DocSet.WINDOW
+          counts.limit() > windows.size() * DocSet.WINDOW
               ? null
               : cache.onceItPays(
                   era.key(),
@@ -138,39 +152,42 @@ final class KeywordTally implements Counts.Tally {
                   () -> totals(windows),
                   all -> (long) Integer.BYTES * all.length);
       if (totals == null) {
-        windows.forEach(listed -> listed.add(select(listed, segment, docs, era), counts));
+        windows.forEach(
+            listed -> listed.add(select(listed, segment, docs, era, changedDocs), counts));
         return;
       }
-      int[] sums = counts;
-      for (int number = 0; number < totals.length; number++) {
-        sums[number] += totals[number];
-      }
-      windows.forEach(listed -> listed.subtractOthers(select(listed, segment, docs, era), sums));
+      counts.change(sums -> {
+        for (int number = 0; number < totals.length; number++) {
+          sums[number] += totals[number];
+        }
+        return sums;
+      });
+      windows.forEach(
+          listed -> listed.subtractOthers(select(listed, segment, docs, era, changedDocs), counts));
     }
 
     private int[] totals(List<WindowKeywords> windows) {
-      int[] totals = new int[windows.stream().mapToInt(at -> at.numberLimit).max().orElse(0)];
+      KeywordCounts totals = new KeywordCounts();
+      totals.growTo(windows.stream().mapToInt(at -> at.numberLimit).max().orElse(0));
       long[] all = new long[DocSet.WINDOW_LONGS];
       Arrays.fill(all, -1);
       for (WindowKeywords listed : windows) {
         deadline.check();
         listed.add(all, totals);
       }
-      return totals;
+      return totals.toArray();
     }
 
     private void makeRoomFor(int numberLimit) {
-      if (counts.length < numberLimit) {
-        int[] before = counts;
-        counts = KeywordCounts.zeros(Math.max(numberLimit, keywords.numberLimit()));
-        System.arraycopy(before, 0, counts, 0, before.length);
+      if (counts.limit() < numberLimit) {
+        counts.growTo(Math.max(numberLimit, keywords.numberLimit()));
       }
     }
 
     Counted finish() throws IOException {
       if ((long) matches.cardinality() * MOST_ITEMS_PER_MATCH_IN_A_PASS > matches.length()) {
-        counts = keywords.countAll(matches, counts, deadline::check);
-      } else {
+        counts.change(sums -> keywords.countAll(matches, sums, deadline::check));
+      } else if (!matches.isEmpty()) {
         Ordinals.inBatches(matches, this::count);
       }
       for (int from = 0; from < firstMatches.length(); from += MatchCollector.BATCH) {
@@ -178,10 +195,18 @@ final class KeywordTally implements Counts.Tally {
         count(Arrays.copyOfRange(firstMatches.ints(), from, to));
       }
       makeRoomFor(keywords.numberLimit());
-      for (int place = 0; place < countsOfFew.length; place++) {
-        counts[keywords.numberOfFew(place)] += (int) countsOfFew[place];
+      if (countsOfFew.length > 0) {
+        counts.change(this::addCountsOfFew);
       }
-      return new Counted(keywords, new KeywordCounts(counts));
+      counts.finish();
+      return new Counted(keywords, counts);
+    }
+
+    private int[] addCountsOfFew(int[] sums) {
+      for (int place = 0; place < countsOfFew.length; place++) {
+        sums[keywords.numberOfFew(place)] += (int) countsOfFew[place];
+      }
+      return sums;
     }
 
     private void count(int[] ordinals) {
@@ -189,9 +214,7 @@ final class KeywordTally implements Counts.Tally {
       keywords.read(ordinals, ordinals.length);
       int values = ordinals.length == 0 ? 0 : keywords.end(ordinals.length - 1);
       makeRoomFor(keywords.numberLimit());
-      for (int i = 0; i < values; i++) {
-        counts[keywords.number(i)]++;
-      }
+      counts.add(keywords.numbers(), values);
     }
   }
 
@@ -249,17 +272,19 @@ final class KeywordTally implements Counts.Tally {
     Counted[] others = all.stream().filter(other -> !other.equals(shard)).toArray(Counted[]::new);
     int[][] known =
         Arrays.stream(others).map(other -> translations(shard, other)).toArray(int[][]::new);
-    for (int number = 0, offered = 0; ; number++, offered++) {
-      if (offered % MatchCollector.BATCH == 0) {
-        deadline.check();
-      }
+    int[] numbers = Batch.ofThisThread().docs();
+    for (int place = 0; place >= 0; ) {
+      deadline.check();
       // A keyword that reaches a total has at least an equal share of it in some shard.
-      long share = Math.ceilDiv(leaders.leastCount(), shards.size());
-      number = shard.counts.nextWith(Math.max(leastInShard, share), number);
-      if (number < 0) {
-        return;
+      long least = Math.max(leastInShard, Math.ceilDiv(leaders.leastCount(), shards.size()));
+      int count = 0;
+      while (count < OFFERED_AT_ONCE && (place = shard.counts.nextWith(least, place)) >= 0) {
+        numbers[count++] = shard.counts.numberAt(place++);
       }
-      leaders.offer(shard.keywords, number, takeTotal(shard, number, others, known));
+      shard.keywords.touchLeads(numbers, count);
+      for (int i = 0; i < count; i++) {
+        leaders.offer(shard.keywords, numbers[i], takeTotal(shard, numbers[i], others, known));
+      }
     }
   }
 

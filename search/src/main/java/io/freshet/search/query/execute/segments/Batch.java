@@ -31,6 +31,8 @@ public record Batch(
     float[] candidateBounds) {
   public static final int CANDIDATES = 4096;
 
+  private static final int GATHERED_BYTES = 4096;
+
   private static final ThreadLocal<Batch> OWN = ThreadLocal.withInitial(Batch::new);
 
   private Batch() {
@@ -47,7 +49,7 @@ public record Batch(
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
         new long[DocSet.WINDOW_LONGS],
-        new byte[WindowKeywords.GATHERED_BYTES],
+        new byte[GATHERED_BYTES],
         new PostingBatch(),
         new int[PostingBatch.MOST],
         new int[PostingBatch.MOST],

@@ -1,4 +1,4 @@
-package io.freshet.search.query.execute.segments;
+package io.freshet.search.query.execute.count;
 
 import static io.freshet.search.index.docs.DocSet.WINDOW;
 import static io.freshet.search.index.docs.DocSet.WINDOW_LONGS;
@@ -7,6 +7,9 @@ import static io.freshet.search.query.execute.segments.MatchCollector.BATCH;
 import io.freshet.search.index.ChangedItems;
 import io.freshet.search.index.KeywordReader;
 import io.freshet.search.index.docs.DocBits;
+import io.freshet.search.query.execute.segments.Batch;
+import io.freshet.search.query.execute.segments.Deadline;
+import io.freshet.search.query.execute.segments.Segment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,21 +23,21 @@ import org.jspecify.annotations.Nullable;
  * facet reads memory in order. It holds for the items that are not among the {@link ChangedItems}.
  * Any thread may use it.
  */
-public final class WindowKeywords {
-  private static final VarHandle CHAR = view(char[].class);
+final class WindowKeywords {
   private static final VarHandle INT = view(int[].class);
   private static final VarHandle LONG = view(long[].class);
 
   /** So many bytes are copied whatever a list's length, since a branch on it would often miss. */
   private static final int STRIDE = 2 * Long.BYTES;
 
-  static final int GATHERED_BYTES = 4096;
+  /** Where more of its docs are counted, the processor reads their keywords ahead by itself. */
+  private static final int MOST_SCATTERED_DOCS = WINDOW / 12;
 
   /** A doc with more is not listed, so that a char can count the bytes of 64 docs. */
   private static final int MOST_KEYWORDS = 255;
 
   /** Names it in a cache, without keeping it. */
-  public final Object identity = new Object();
+  final Object identity = new Object();
 
   /** For each 64 docs, where their numbers start. */
   private final int[] blockStarts = new int[WINDOW_LONGS];
@@ -50,9 +53,9 @@ public final class WindowKeywords {
   private final int base;
 
   /** Every number is below this. */
-  public final int numberLimit;
+  final int numberLimit;
 
-  public WindowKeywords(
+  WindowKeywords(
       Segment segment, int base, KeywordReader keywords, ChangedItems changed, Deadline deadline) {
     this.base = base;
     int docs = Math.min(WINDOW, segment.maxDoc() - base);
@@ -95,7 +98,7 @@ public final class WindowKeywords {
     return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
   }
 
-  public long bytes() {
+  long bytes() {
     return (long) Character.BYTES * WINDOW
         + (Integer.BYTES + Long.BYTES) * WINDOW_LONGS
         + numbers.length;
@@ -107,83 +110,150 @@ public final class WindowKeywords {
    * @param changedDocs null if each item must be asked for
    * @param uncounted gets the ordinals of the others
    */
-  public void select(
+  void select(
       Segment segment,
       DocBits matches,
       ChangedItems changed,
       @Nullable DocBits changedDocs,
       long[] window,
       IntConsumer uncounted) {
+    long[] doubts = Batch.ofThisThread().scratch();
+    Arrays.fill(window, 0);
+    matches.addTo(window, base);
+    if (changedDocs == null) {
+      Arrays.fill(doubts, -1);
+    } else {
+      System.arraycopy(unlisted, 0, doubts, 0, WINDOW_LONGS);
+      changedDocs.addTo(doubts, base);
+    }
     for (int block = 0; block < WINDOW_LONGS; block++) {
-      int first = base + block * Long.SIZE;
-      long word = matches.word(first);
-      long doubtful =
-          word == 0 || changedDocs == null
-              ? word
-              : word & (unlisted[block] | changedDocs.word(first));
-      for (; doubtful != 0; doubtful &= doubtful - 1) {
-        int ordinal = segment.ordinal(first + Long.numberOfTrailingZeros(doubtful));
-        if (changed.has(ordinal) || (unlisted[block] & Long.lowestOneBit(doubtful)) != 0) {
-          word ^= Long.lowestOneBit(doubtful);
+      for (long left = window[block] & doubts[block]; left != 0; left &= left - 1) {
+        int ordinal = segment.ordinal(base + block * Long.SIZE + Long.numberOfTrailingZeros(left));
+        if (changed.has(ordinal) || (unlisted[block] & Long.lowestOneBit(left)) != 0) {
+          window[block] ^= Long.lowestOneBit(left);
           uncounted.accept(ordinal);
         }
       }
-      window[block] = word;
     }
   }
 
   /** Counts the keywords of some of its docs. */
-  public void add(long[] window, int[] counts) {
+  void add(long[] window, KeywordCounts counts) {
     count(window, 0, 1, counts);
   }
 
   /** Takes the keywords of all its other docs off the counts. */
-  public void subtractOthers(long[] window, int[] counts) {
+  void subtractOthers(long[] window, KeywordCounts counts) {
     count(window, -1, -1, counts);
   }
 
-  private void count(long[] window, long flip, int step, int[] counts) {
+  private void count(long[] window, long flip, int step, KeywordCounts counts) {
+    int docs = 0;
+    for (int block = 0; block < WINDOW_LONGS; block++) {
+      docs += Long.bitCount(window[block] ^ flip);
+    }
+    counts.expect(docs);
+    if (docs <= MOST_SCATTERED_DOCS) {
+      countScattered(window, flip, step, counts);
+      return;
+    }
     byte[] gathered = Batch.ofThisThread().gathered();
     int used = 0;
     for (int block = 0; block < WINDOW_LONGS; block++) {
       used = gather(block, window[block] ^ flip, gathered, used, step, counts);
-      if (used > GATHERED_BYTES - Long.SIZE * STRIDE) {
-        add(gathered, 0, used, step, counts);
+      if (used > gathered.length - Long.SIZE * STRIDE) {
+        counts.add(gathered, 0, used, width, step);
         used = 0;
       }
     }
-    add(gathered, 0, used, step, counts);
+    counts.add(gathered, 0, used, width, step);
   }
 
-  /**
-   * Appends the short lists of some of 64 docs, and returns where they end. It counts the others.
-   */
-  private int gather(int block, long docs, byte[] gathered, int from, int step, int[] counts) {
+  private int gather(
+      int block, long docs, byte[] gathered, int from, int step, KeywordCounts counts) {
     int used = from;
     for (long word = docs; word != 0; word &= word - 1) {
       int doc = block * Long.SIZE + Long.numberOfTrailingZeros(word);
-      int start = blockStarts[block] + (char) (starts[doc] - blockStarts[block]);
-      int length = (char) (starts[doc + 1] - starts[doc]);
-      if (length > STRIDE) {
-        add(numbers, start, start + length, step, counts);
-      } else {
-        LONG.set(gathered, used, (long) LONG.get(numbers, start));
-        LONG.set(gathered, used + Long.BYTES, (long) LONG.get(numbers, start + Long.BYTES));
-        used += length;
-      }
+      used = append(startOf(block, doc), lengthOf(doc), gathered, used, step, counts);
     }
     return used;
   }
 
-  private void add(byte[] some, int from, int to, int step, int[] counts) {
-    if (width == Character.BYTES) {
-      for (int at = from; at < to; at += Character.BYTES) {
-        counts[(char) CHAR.get(some, at)] += step;
-      }
-    } else {
-      for (int at = from; at < to; at += Integer.BYTES) {
-        counts[(int) INT.get(some, at)] += step;
+  private void countScattered(long[] window, long flip, int step, KeywordCounts counts) {
+    Batch room = Batch.ofThisThread();
+    int[] docs = room.docs();
+    int count = 0;
+    for (int first = 0; first < WINDOW_LONGS; first += Long.SIZE) {
+      for (long filled = filled(window, first, flip); filled != 0; filled &= filled - 1) {
+        int block = first + Long.numberOfTrailingZeros(filled);
+        count = unpack(window[block] ^ flip, block * Long.SIZE, docs, count);
+        if (count > room.gathered().length / STRIDE - Long.SIZE) {
+          countListed(room, count, step, counts);
+          count = 0;
+        }
       }
     }
+    countListed(room, count, step, counts);
+  }
+
+  /** A bit for each of 64 blocks, which is set if that has a doc. */
+  private static long filled(long[] window, int first, long flip) {
+    long filled = 0;
+    for (int i = 0; i < Long.SIZE; i++) {
+      long word = window[first + i] ^ flip;
+      filled |= ((word | -word) >>> (Long.SIZE - 1)) << i;
+    }
+    return filled;
+  }
+
+  /**
+   * It writes four docs at a time, also past the last, since a branch for each would often miss.
+   */
+  private static int unpack(long word, int first, int[] docs, int from) {
+    long left = word;
+    for (int at = from; left != 0; at += 4) {
+      for (int i = 0; i < 4; i++) {
+        docs[at + i] = first + Long.numberOfTrailingZeros(left);
+        left &= left - 1;
+      }
+    }
+    return from + Long.bitCount(word);
+  }
+
+  /** Each step is a loop of its own, so that its cache misses overlap. */
+  private void countListed(Batch room, int count, int step, KeywordCounts counts) {
+    int[] docs = room.docs();
+    int[] from = room.ordinals();
+    int[] lengths = room.codes();
+    for (int i = 0; i < count; i++) {
+      from[i] = startOf(docs[i] >>> 6, docs[i]);
+      lengths[i] = lengthOf(docs[i]);
+    }
+    byte[] gathered = room.gathered();
+    int used = 0;
+    for (int i = 0; i < count; i++) {
+      used = append(from[i], lengths[i], gathered, used, step, counts);
+    }
+    counts.add(gathered, 0, used, width, step);
+  }
+
+  private int startOf(int block, int doc) {
+    return blockStarts[block] + (char) (starts[doc] - blockStarts[block]);
+  }
+
+  private int lengthOf(int doc) {
+    return (char) (starts[doc + 1] - starts[doc]);
+  }
+
+  /** Appends a short list, and returns where the gathered ones end. It counts a long one. */
+  private int append(
+      int start, int length, byte[] gathered, int used, int step, KeywordCounts counts) {
+    if (length > STRIDE) {
+      counts.add(numbers, start, start + length, width, step);
+      return used;
+    }
+    LONG.set(gathered, used, (long) LONG.get(numbers, start));
+    LONG.set(gathered, used + Long.BYTES, (long) LONG.get(numbers, start + Long.BYTES));
+    return used + length;
   }
 }
