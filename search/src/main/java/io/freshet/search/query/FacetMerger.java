@@ -1,13 +1,16 @@
 package io.freshet.search.query;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.freshet.search.query.SearchResult.Bucket;
 import io.freshet.search.query.SearchResult.Facet;
-import io.freshet.search.query.execute.count.Counts;
+import io.freshet.search.query.execute.count.KeywordOrder;
 import io.freshet.search.query.request.SearchRequest.FacetRequest;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +29,9 @@ final class FacetMerger {
           switch (request.field().spec().type()) {
             case KEYWORD ->
                 mostFrequent(sum, request.size()).stream()
-                    .map(count -> new Bucket(count.getKey(), null, null, count.getValue()))
+                    .map(at ->
+                        new Bucket(
+                            sum.getKeywords(at).toStringUtf8(), null, null, sum.getCounts(at)))
                     .toList();
             case BOOLEAN ->
                 List.of(
@@ -60,40 +65,53 @@ final class FacetMerger {
     }
     FacetCounts.Builder kept = sum.toBuilder().clearKeywords().clearCounts().setTruncated(true);
     mostFrequent(sum, keywords)
-        .forEach(count -> kept.addKeywords(count.getKey()).addCounts(count.getValue()));
+        .forEach(at -> kept.addKeywords(sum.getKeywords(at)).addCounts(sum.getCounts(at)));
     return kept.build();
   }
 
   private static FacetCounts sumOf(List<FacetCounts> parts) {
     FacetCounts.Builder sum = FacetCounts.newBuilder();
-    Map<String, Integer> places = new HashMap<>();
+    long[] counts = new long[parts.stream().mapToInt(FacetCounts::getCountsCount).sum()];
+    Map<ByteString, Integer> places = HashMap.newHashMap(counts.length / 2);
+    int used = 0;
     for (FacetCounts part : parts) {
       boolean leftOut = sum.getTruncated() || part.getTruncated();
       sum.setTruncated(leftOut).setIsInexact(leftOut).setTotal(sum.getTotal() + part.getTotal());
+      boolean hasKeywords = part.getKeywordsCount() > 0;
       for (int at = 0; at < part.getCountsCount(); at++) {
-        int place = at;
-        if (part.getKeywordsCount() > 0) {
-          place = places.computeIfAbsent(part.getKeywords(at), _ -> places.size());
-          if (place == sum.getKeywordsCount()) {
-            sum.addKeywords(part.getKeywords(at));
-          }
-        }
-        if (place == sum.getCountsCount()) {
-          sum.addCounts(part.getCounts(at));
-        } else {
-          sum.setCounts(place, sum.getCounts(place) + part.getCounts(at));
-        }
+        int place = hasKeywords ? placeOf(part.getKeywords(at), places, sum) : at;
+        counts[place] += part.getCounts(at);
+        used = Math.max(used, place + 1);
       }
+    }
+    for (int place = 0; place < used; place++) {
+      sum.addCounts(counts[place]);
     }
     return sum.build();
   }
 
-  private static List<Map.Entry<String, Long>> mostFrequent(FacetCounts sum, int size) {
-    Map<String, Long> counts = HashMap.newHashMap(sum.getKeywordsCount());
-    for (int at = 0; at < sum.getKeywordsCount(); at++) {
-      counts.put(sum.getKeywords(at), sum.getCounts(at));
+  /** Adds the keyword to the sum if it is new. */
+  private static int placeOf(
+      ByteString keyword, Map<ByteString, Integer> places, FacetCounts.Builder sum) {
+    Integer known = places.get(keyword);
+    if (known != null) {
+      return known;
     }
-    return Counts.mostFrequent(counts, size);
+    sum.addKeywords(keyword);
+    places.put(keyword, places.size());
+    return places.size() - 1;
+  }
+
+  /** The places of the highest counts, and among equal ones of the lowest keywords. */
+  private static List<Integer> mostFrequent(FacetCounts sum, int size) {
+    Comparator<Integer> order =
+        (one, other) ->
+            sum.getCounts(one) != sum.getCounts(other)
+                ? Long.compare(sum.getCounts(other), sum.getCounts(one))
+                : KeywordOrder.compare(sum.getKeywords(one), sum.getKeywords(other));
+    return IntStream.range(0, sum.getKeywordsCount())
+        .boxed()
+        .collect(Comparators.least(size, order));
   }
 
   private static List<Bucket> ranges(FacetCounts sum, List<Object> edges) {

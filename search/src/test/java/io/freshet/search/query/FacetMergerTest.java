@@ -3,6 +3,7 @@ package io.freshet.search.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.freshet.search.query.wire.FacetCounts;
 import io.freshet.search.query.wire.QueryReply;
 import java.util.List;
@@ -43,13 +44,13 @@ class FacetMergerTest {
   void aTrimmedSumKeepsItsCommonestKeywordsAndStaysExact() {
     FacetCounts sum =
         FacetCounts.newBuilder()
-            .addAllKeywords(List.of("c", "b", "a"))
+            .addAllKeywords(Stream.of("c", "b", "a").map(ByteString::copyFromUtf8).toList())
             .addAllCounts(List.of(1L, 5L, 1L))
             .build();
 
     FacetCounts trimmed = FacetMerger.trim(sum, 2);
 
-    assertThat(trimmed.getKeywordsList()).containsExactly("b", "a");
+    assertThat(trimmed.getKeywordsList()).map(ByteString::toStringUtf8).containsExactly("b", "a");
     assertThat(trimmed.getCountsList()).containsExactly(5L, 1L);
     assertThat(trimmed.getIsInexact()).isFalse();
   }
@@ -60,7 +61,8 @@ class FacetMergerTest {
     random
         .ints(random.nextInt(5), 0, 8)
         .distinct()
-        .forEach(word -> keywords.addKeywords("k" + word).addCounts(1 + word % 3));
+        .forEach(word ->
+            keywords.addKeywords(ByteString.copyFromUtf8("k" + word)).addCounts(1 + word % 3));
     return QueryReply.newBuilder()
         .addFacets(keywords)
         .addFacets(
@@ -72,7 +74,7 @@ class FacetMergerTest {
     Map<String, Long> counts = new TreeMap<>();
     for (FacetCounts part : parts) {
       for (int at = 0; at < part.getKeywordsCount(); at++) {
-        counts.merge(part.getKeywords(at), part.getCounts(at), Long::sum);
+        counts.merge(part.getKeywords(at).toStringUtf8(), part.getCounts(at), Long::sum);
       }
     }
     return counts;

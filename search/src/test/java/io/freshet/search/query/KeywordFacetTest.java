@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
+import com.google.protobuf.ByteString;
 import io.freshet.model.ItemId;
 import io.freshet.model.ItemRecord;
 import io.freshet.runtime.memory.MemoryBudget;
@@ -96,7 +97,9 @@ class KeywordFacetTest {
     JsonNode facet = cluster.search(request.toString()).at("/facets/tags.tags");
 
     assertThat(facet.get("exact").asBoolean()).isFalse();
-    assertThat(facet.findValuesAsString("value")).isEqualTo(all.getKeywordsList().subList(0, 10));
+    assertThat(facet.findValuesAsString("value"))
+        .map(ByteString::copyFromUtf8)
+        .isEqualTo(all.getKeywordsList().subList(0, 10));
     assertThat(facet.findValues("count"))
         .map(JsonNode::asLong)
         .isEqualTo(all.getCountsList().subList(0, 10));
@@ -186,7 +189,8 @@ class KeywordFacetTest {
                 .reversed()
                 .thenComparing(Map.Entry.comparingByKey()))
         .limit(depth)
-        .forEach(count -> first.addKeywords(count.getKey()).addCounts(count.getValue()));
+        .forEach(count ->
+            first.addKeywords(ByteString.copyFromUtf8(count.getKey())).addCounts(count.getValue()));
     return first.build();
   }
 }

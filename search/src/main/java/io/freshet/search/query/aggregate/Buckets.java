@@ -70,7 +70,10 @@ final class Buckets implements Collector {
   private void fill(KeywordColumn keywords, FacetCounts facet) {
     long others = facet.getTotal();
     for (int i = 0; i < facet.getKeywordsCount(); i++) {
-      table.count(0, keywords.numberOf(new BytesRef(facet.getKeywords(i))), facet.getCounts(i));
+      table.count(
+          0,
+          keywords.numberOf(new BytesRef(facet.getKeywords(i).toByteArray())),
+          facet.getCounts(i));
       others -= facet.getCounts(i);
     }
     if (facet.getTruncated()) {

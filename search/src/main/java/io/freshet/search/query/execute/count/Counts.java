@@ -1,6 +1,5 @@
 package io.freshet.search.query.execute.count;
 
-import com.google.common.collect.Comparators;
 import io.freshet.model.config.FieldRef;
 import io.freshet.search.index.docs.DocBits;
 import io.freshet.search.index.docs.DocSet;
@@ -14,7 +13,6 @@ import io.freshet.search.query.wire.QueryReply;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts a query's matches and their facets. It is a pass of its own, so ranking still prunes. */
 public final class Counts {
-  /** The highest counts, and among equal ones the lowest keywords. */
-  static final Comparator<Map.Entry<String, Long>> MOST_FREQUENT_FIRST =
-      Map.Entry.<String, Long>comparingByValue()
-          .reversed()
-          .thenComparing(Map.Entry.comparingByKey());
-
   interface Tally {
     /** What counts a segment's matches as they come, in place of {@link #add}; often null. */
     default @Nullable BitTally byBits(Segment segment) {
@@ -60,10 +52,6 @@ public final class Counts {
               : new RangeTally(facet, cache, shards.deadline());
       facets.add(new Pending(tally, new ArrayList<>()));
     }
-  }
-
-  public static List<Map.Entry<String, Long>> mostFrequent(Map<String, Long> counts, int most) {
-    return counts.entrySet().stream().collect(Comparators.least(most, MOST_FREQUENT_FIRST));
   }
 
   public MatchCollector in(Segment segment) {

@@ -1,5 +1,6 @@
 package io.freshet.search.query.execute.count;
 
+import com.google.protobuf.ByteString;
 import io.freshet.search.index.StoredKeywords;
 import io.freshet.search.query.wire.Facet;
 import io.freshet.search.query.wire.FacetCounts;
@@ -20,14 +21,15 @@ final class FrequentKeywords {
   /** A keyword is far behind another if it has less than this part of its count, rounded down. */
   private static final int FAR_BEHIND = 4;
 
-  /** Orders as {@link Counts#MOST_FREQUENT_FIRST} does, and mostly by its rank alone. */
-  private record Keyword(long rank, long count, String text, int bytes)
-      implements Comparable<Keyword> {
+  /** The highest counts go first, and then the lowest keywords. Its rank mostly decides that. */
+  private record Keyword(long rank, long count, ByteString text) implements Comparable<Keyword> {
     @Override
     public int compareTo(Keyword other) {
       return count != other.count
           ? Long.compare(other.count, count)
-          : rank != other.rank ? Long.compare(other.rank, rank) : text.compareTo(other.text);
+          : rank != other.rank
+              ? Long.compare(other.rank, rank)
+              : KeywordOrder.compare(text, other.text);
     }
   }
 
@@ -63,9 +65,8 @@ final class FrequentKeywords {
     }
     long rank = count;
     for (int i = 1; i <= Integer.BYTES; i++) {
-      int next = (int) (lead >>> (Long.SIZE - i * Byte.SIZE)) & 0xFF;
-      // Strings order by UTF-16, where the characters that start so follow all longer ones.
-      rank = rank << Byte.SIZE | (0xFF - (next == 0xEE || next == 0xEF ? next + 0x10 : next));
+      byte next = (byte) (lead >>> (Long.SIZE - i * Byte.SIZE));
+      rank = rank << Byte.SIZE | (0xFF - KeywordOrder.placeOf(next));
     }
     return rank;
   }
@@ -97,8 +98,7 @@ final class FrequentKeywords {
         new Keyword(
             rank(count, StoredKeywords.leadOf(keyword)),
             count,
-            keyword.utf8ToString(),
-            keyword.length));
+            ByteString.copyFrom(keyword.bytes, keyword.offset, keyword.length)));
     bytes += keyword.length;
     if (kept.size() > 2 * depth || bytes > trimmedBytes + MOST_BYTES_UNTRIMMED) {
       trim();
@@ -109,7 +109,7 @@ final class FrequentKeywords {
   private void trim() {
     Collections.sort(kept);
     while (kept.size() > depth + 1) {
-      bytes -= kept.removeLast().bytes;
+      bytes -= kept.removeLast().text.size();
       least = kept.getLast().count;
     }
     trimmedBytes = bytes;
