@@ -45,6 +45,7 @@ public final class RecoveryRoutes {
   }
 
   private CompletableFuture<Reply> plan(Call call) {
+    requireMayRecover(call);
     return backend
         .recovery()
         .prospect()
@@ -57,6 +58,7 @@ public final class RecoveryRoutes {
   }
 
   private CompletableFuture<Reply> run(Call call) {
+    requireMayRecover(call);
     if (!call.flag("yes")) {
       throw new InvalidInputException(
           "a recovery may lose something. Read GET /v1/recovery, and then add yes=true");
@@ -81,6 +83,12 @@ public final class RecoveryRoutes {
         });
   }
 
+  private void requireMayRecover(Call call) {
+    if (keys != null) {
+      keys.requireMayRecover(call.grant());
+    }
+  }
+
   private Done describe(Recovery.Outcome outcome, Call call) {
     Layout layout = outcome.layout();
     List<String> members = layout.controllers().getWantedList();
@@ -91,7 +99,6 @@ public final class RecoveryRoutes {
   }
 
   private Consequences consequences(Prospect prospect, Call call) {
-
     return new Consequences(
         prospect,
         backends.all().stream()

@@ -186,13 +186,9 @@ public final class Keys {
     String digest = Secrets.digest(key);
     return lookUp(digest)
         .thenApply(grant -> {
-          if (grant.isPresent()
-              && ages.of(digest).filter(age -> age.compareTo(LEASE) < 0).isEmpty()) {
-            throw new UnavailableException(
-                "the key cannot be checked, because this node has not heard from the control group"
-                    + " in the last "
-                    + LEASE.toMinutes()
-                    + " minutes, or since its start. Only status, metrics, vouch and recover work until it does");
+          if (grant.isPresent() && !isLeased(digest)) {
+            throw pastLease(
+                "Only status, metrics, vouch and, with the first admin key, recover work until it does");
           }
           return grant;
         });
@@ -201,6 +197,30 @@ public final class Keys {
   /** As {@link #check}, but past the lease too, so that an operator can see and end an outage. */
   public CompletableFuture<Optional<Grant>> checkForRecovery(String key) {
     return lookUp(Secrets.digest(key));
+  }
+
+  /**
+   * Refuses a key that {@link #checkForRecovery} took past its lease, unless it is the first admin
+   * key. It may have been revoked, and a recovery would leave it as the only key in force.
+   */
+  public void requireMayRecover(Grant grant) {
+    if (copy.byDigest().entrySet().stream()
+        .filter(key -> key.getValue().equals(grant))
+        .map(Map.Entry::getKey)
+        .noneMatch(digest -> isFirstAdmin(digest) || isLeased(digest))) {
+      throw pastLease(
+          "Until it does, only the admin key of this node's credentials may run a recovery");
+    }
+  }
+
+  private boolean isLeased(String digest) {
+    return ages.of(digest).filter(age -> age.compareTo(LEASE) < 0).isPresent();
+  }
+
+  private static UnavailableException pastLease(String remedy) {
+    return new UnavailableException(
+        "the key cannot be checked, because this node has not heard from the control group in the last %d minutes, or since its start. %s"
+            .formatted(LEASE.toMinutes(), remedy));
   }
 
   private CompletableFuture<Optional<Grant>> lookUp(String digest) {

@@ -350,6 +350,26 @@ class KeysTest {
   }
 
   @Test
+  void pastTheLeaseOnlyTheAdminKeyOfTheCredentialsMayRecover() {
+    String operator = here.create(OPERATOR).join();
+    here.check(operator).join();
+    metadata.down = true;
+    world.runFor(Keys.LEASE.minusSeconds(10));
+    here.requireMayRecover(world.await(here.checkForRecovery(operator)).orElseThrow());
+
+    world.runFor(Duration.ofSeconds(20));
+    Grant doubtful = world.await(here.checkForRecovery(operator)).orElseThrow();
+    assertThatThrownBy(() -> here.requireMayRecover(doubtful))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("this node's credentials");
+    here.requireMayRecover(world.await(here.checkForRecovery(ADMIN)).orElseThrow());
+
+    String renewed = Secrets.newKey();
+    Keys restarted = start("here", renewed);
+    restarted.requireMayRecover(world.await(restarted.checkForRecovery(renewed)).orElseThrow());
+  }
+
+  @Test
   void aWrongWallClockRefusesNoKey() {
     for (int hours : new int[] {0, 1, -2, 1}) {
       world.node("here").jumpClock(Duration.ofHours(hours));
