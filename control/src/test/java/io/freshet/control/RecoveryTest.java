@@ -146,6 +146,36 @@ class RecoveryTest {
     assertRefused("shards 0, 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void waitsForAShardThatIsElectingALeader(boolean onlyLooks) {
+    lose("n0", "n1");
+    String leader = cluster.leaderOf(0).leader().address();
+    String other = leader.equals("n3") ? "n4" : "n3";
+    world.node(leader).pause();
+
+    Prospect prospect =
+        onlyLooks
+            ? world.await(cluster.control(other).recovery().prospect())
+            : world.await(recoverThrough(other)).before();
+
+    assertThat(prospect.obstacles()).isEmpty();
+    assertThat(prospect.isRemedy()).isTrue();
+  }
+
+  @Test
+  void anAttemptOutlastsAnElectionOfSomeSeconds() {
+    lose("n0", "n1", "n5");
+    CompletableFuture<Recovery.Outcome> run = recoverThrough("n3");
+    world.runUntil(() ->
+        Stream.of("n3", "n4").allMatch(node -> world.node(node).environment().rpc().recovery() > 0));
+    world.node("n4").kill();
+    world.runFor(Duration.ofSeconds(5));
+    cluster.restart("n5");
+
+    assertThat(world.await(run).layout().recovery()).isEqualTo(1);
+  }
+
   @Test
   void isRefusedBeforeTheUpgradeIsFinished() {
     World older = new World(2);

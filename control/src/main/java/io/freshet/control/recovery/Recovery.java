@@ -15,6 +15,7 @@ import io.freshet.runtime.Futures;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's way to a recovery through this node. Any thread may call. */
@@ -24,6 +25,11 @@ public final class Recovery {
 
   /** A node may have to open a connection to each of a thousand others. */
   static final Duration TIME_TO_SURVEY = Duration.ofSeconds(5);
+
+  /** A shard may be between two leaders just when it is asked, so it gets this long to show one. */
+  static final Duration TIME_TO_ELECT = Duration.ofSeconds(10);
+
+  static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
 
   /** Mends the inherited metadata for the parts of the node that keep values there. */
   public interface Repair {
@@ -67,7 +73,7 @@ public final class Recovery {
         env.loop(),
         () -> {
           if (glance == null || glance.isDone()) {
-            glance = prospect(TIME_TO_GLANCE);
+            glance = prospect(() -> survey(TIME_TO_GLANCE));
           }
           return glance;
         });
@@ -75,18 +81,33 @@ public final class Recovery {
 
   /** What {@link #run} would find. It changes nothing. */
   public CompletableFuture<Prospect> prospect() {
-    return Futures.onLoop(env.loop(), () -> prospect(TIME_TO_SURVEY));
+    return Futures.onLoop(env.loop(), () -> prospect(this::surveyPatiently));
   }
 
-  private CompletableFuture<Prospect> prospect(Duration timeout) {
+  private CompletableFuture<Prospect> prospect(Supplier<CompletableFuture<Survey>> survey) {
     return local.latest().exists()
-        ? survey(timeout).thenApply(Prospect::of)
+        ? survey.get().thenApply(Prospect::of)
         : completedFuture(Prospect.refused(notJoined()));
   }
 
   private CompletableFuture<Survey> survey(Duration timeout) {
     return Survey.take(
         env.rpc(), local.latest(), Set.of(), SurveyCall.getDefaultInstance(), timeout);
+  }
+
+  private CompletableFuture<Survey> surveyPatiently() {
+    return surveyUntil(env.loop().nanoTime() + TIME_TO_ELECT.toNanos());
+  }
+
+  private CompletableFuture<Survey> surveyUntil(long deadlineNanos) {
+    return survey(TIME_TO_SURVEY)
+        .thenCompose(survey ->
+            Prospect.of(survey).isLost()
+                    && !survey.shardsLackingMajority(survey.reports().keySet()).isEmpty()
+                    && env.loop().nanoTime() - deadlineNanos < 0
+                ? Futures.delay(env.loop(), BETWEEN_SURVEYS)
+                    .thenCompose(_ -> surveyUntil(deadlineNanos))
+                : completedFuture(survey));
   }
 
   private String notJoined() {
@@ -102,7 +123,7 @@ public final class Recovery {
         env.loop(),
         () ->
             local.latest().exists()
-                ? survey(TIME_TO_SURVEY).thenCompose(survey -> run(survey, repair))
+                ? surveyPatiently().thenCompose(survey -> run(survey, repair))
                 : failedFuture(new InvalidInputException(notJoined())));
   }
 

@@ -41,10 +41,9 @@ import org.slf4j.LoggerFactory;
 final class RecoveryAttempt {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryAttempt.class);
 
-  /** Enough for a shard to elect a leader meanwhile. */
-  private static final int MOST_SURVEYS = 5;
+  /** So many are made even if silent nodes let them outlast the time for an election. */
+  private static final int LEAST_SURVEYS = 5;
 
-  private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
   private static final Duration TIME_FOR_A_PIECE = Duration.ofSeconds(10);
   private static final Duration TIME_TO_LEAD = Duration.ofSeconds(10);
   private static final Duration TIME_TO_SETTLE = Duration.ofSeconds(10);
@@ -54,6 +53,7 @@ final class RecoveryAttempt {
   private final LocalLayout local;
   private final ControlGroups groups;
   private final long number;
+  private final long beganNanos;
   private final Recovery.Repair repair;
   private final SurveyCall call;
   private final Inherited metadata;
@@ -72,6 +72,7 @@ final class RecoveryAttempt {
     this.groups = groups;
     this.number = number;
     this.repair = repair;
+    beganNanos = env.loop().nanoTime();
     metadata = new Inherited(number);
     call =
         SurveyCall.newBuilder()
@@ -84,7 +85,7 @@ final class RecoveryAttempt {
   CompletableFuture<Layout> run(Survey first) {
     LOG.warn("Beginning recovery {} of the control group", number);
     return takeTurn(first)
-        .thenCompose(_ -> shutOut(first.newest(), first.silent(), MOST_SURVEYS))
+        .thenCompose(_ -> shutOut(first.newest(), first.silent(), 1))
         .thenCompose(survey -> inherit(survey).thenCompose(_ -> found(firstLayout(survey))))
         .thenCompose(_ ->
             await(
@@ -122,7 +123,7 @@ final class RecoveryAttempt {
    * Gives a survey that began after a majority of every shard had promised. Nothing of an earlier
    * group can enter a shard or a cut after that, so the survey has missed nothing.
    */
-  private CompletableFuture<Survey> shutOut(Layout known, Set<String> skipped, int surveysLeft) {
+  private CompletableFuture<Survey> shutOut(Layout known, Set<String> skipped, int round) {
     return Survey.take(env.rpc(), known, skipped, call, Recovery.TIME_TO_SURVEY)
         .thenCompose(survey -> {
           requireLatest(Math.max(survey.recovery(), survey.newest().recovery() + 1));
@@ -134,14 +135,14 @@ final class RecoveryAttempt {
           if (lacking.isEmpty()) {
             return completedFuture(survey);
           }
-          if (surveysLeft == 1) {
+          if (round >= LEAST_SURVEYS && env.loop().nanoTime() - beganNanos >= Recovery.TIME_TO_ELECT.toNanos()) {
             throw new UnavailableException(Prospect.withoutMajority(lacking));
           }
           return promised.addAll(survey.nodesThat(NodeReport::getHasPromised))
-              ? shutOut(survey.newest(), survey.silent(), surveysLeft - 1)
+              ? shutOut(survey.newest(), survey.silent(), round + 1)
               // A silent node may have come back, and may lead a shard by now.
-              : Futures.delay(env.loop(), BETWEEN_SURVEYS)
-                  .thenCompose(_ -> shutOut(survey.newest(), Set.of(), surveysLeft - 1));
+              : Futures.delay(env.loop(), Recovery.BETWEEN_SURVEYS)
+                  .thenCompose(_ -> shutOut(survey.newest(), Set.of(), round + 1));
         });
   }
 
