@@ -110,10 +110,10 @@ final class OpenQuery<T> {
     needsTime = true;
   }
 
-  /** Notes that a hub is working on it. */
+  /** Notes that a hub is working on it. A hub does not say what it waits for. */
   void handOver() {
     isRanking = true;
-    obstacle = () -> late("the search replicas were too slow");
+    obstacle = () -> late("its hub could not read the cut, or the search replicas were too slow");
   }
 
   /** Notes that its gateway is its hub too, and has given it a second ticket for that. */

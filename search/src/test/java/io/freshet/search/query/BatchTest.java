@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import static io.freshet.search.query.TestCluster.json;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.model.Fence;
 import io.freshet.model.ItemRecord;
@@ -22,7 +23,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Searches that reach a hub together. Times here are simulated. */
 class BatchTest {
@@ -147,6 +151,37 @@ class BatchTest {
 
     assertThat(results)
         .allSatisfy(result -> assertThat(result.resultNow().cut().toFence()).isEqualTo(later));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, false, the cut could not be read: no quorum",
+    "false, false, the time ran out while the cut was being read",
+    "true, true, the cut",
+    "false, true, the cut"
+  })
+  void ifNoReadOfTheCutIsEverConfirmedEverySearchFailsAndBlamesTheCut(
+      boolean isRefused, boolean goesToAHub, String blame) {
+    List<JsonNode> requests = requests(20);
+    if (!goesToAHub) {
+      // A gateway batches the searches that wait for a write by itself.
+      requests.forEach(request -> ((ObjectNode) request).put("wait_for", "0.1"));
+    }
+    hub.confirmation =
+        isRefused
+            ? CompletableFuture.failedFuture(new UnavailableException("no quorum"))
+            : new CompletableFuture<>();
+    List<CompletableFuture<SearchResult>> results =
+        requests.stream().map(hub.queries::search).toList();
+
+    cluster.world.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+
+    assertThat(calls).as("they were ranked").hasSizeGreaterThanOrEqualTo(NODES);
+    assertThat(results)
+        .allSatisfy(result ->
+            assertThatThrownBy(() -> cluster.world.await(result))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining(blame));
   }
 
   private List<JsonNode> requests(int count) {

@@ -199,6 +199,10 @@ final class TestCluster implements AutoCloseable, ClusterView {
 
     @Override
     public CompletableFuture<Cut> read() {
+      return findAtOnce().thenCompose(found -> found.confirmed().thenApply(_ -> found.cut()));
+    }
+
+    private CompletableFuture<Cut> find() {
       CompletableFuture<Cut> read = new CompletableFuture<>();
       Cut now = Cut.of(cut.values());
       process
@@ -219,7 +223,7 @@ final class TestCluster implements AutoCloseable, ClusterView {
     @Override
     public CompletableFuture<FoundCut> findAtOnce() {
       CompletableFuture<Void> confirmed = confirmation;
-      return read().thenApply(cut -> new FoundCut(cut, confirmed));
+      return find().thenApply(cut -> new FoundCut(cut, confirmed));
     }
 
     @Override
