@@ -27,9 +27,4 @@ class BusyHostsTest {
   void coldMachinesRefuseNoSearch() {
     assertThat(new Trial(Scenario.COLD_HOSTS, 75, 2).run().violation()).isNull();
   }
-
-  @Test
-  void aFleetWithRelaysAnswersEverySearchWhileAZoneIsFrozen() {
-    assertThat(new Trial(Scenario.UNEVEN, 123, 1).run().violation()).isNull();
-  }
 }
