@@ -168,7 +168,8 @@ class RecoveryTest {
     lose("n0", "n1", "n5");
     CompletableFuture<Recovery.Outcome> run = recoverThrough("n3");
     world.runUntil(() ->
-        Stream.of("n3", "n4").allMatch(node -> world.node(node).environment().rpc().recovery() > 0));
+        Stream.of("n3", "n4")
+            .allMatch(node -> world.node(node).environment().rpc().recovery() > 0));
     world.node("n4").kill();
     world.runFor(Duration.ofSeconds(5));
     cluster.restart("n5");

@@ -135,7 +135,8 @@ final class RecoveryAttempt {
           if (lacking.isEmpty()) {
             return completedFuture(survey);
           }
-          if (round >= LEAST_SURVEYS && env.loop().nanoTime() - beganNanos >= Recovery.TIME_TO_ELECT.toNanos()) {
+          if (round >= LEAST_SURVEYS
+              && env.loop().nanoTime() - beganNanos >= Recovery.TIME_TO_ELECT.toNanos()) {
             throw new UnavailableException(Prospect.withoutMajority(lacking));
           }
           return promised.addAll(survey.nodesThat(NodeReport::getHasPromised))

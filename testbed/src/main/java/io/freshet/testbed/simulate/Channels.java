@@ -32,11 +32,12 @@ final class Channels {
   private final World world;
   private final Referee referee;
   private final Cluster cluster;
-  private final long[] issued = new long[COUNT];
+  private final ParentHistory history;
   private final List<Fence> tokens = new ArrayList<>(Collections.nCopies(COUNT, Fence.NONE));
   private int unanswered;
 
-  Channels(World world, Referee referee, Cluster cluster) {
+  Channels(World world, Referee referee, Cluster cluster, ParentHistory history) {
+    this.history = history;
     this.world = world;
     this.referee = referee;
     this.cluster = cluster;
@@ -46,7 +47,7 @@ final class Channels {
   void rename(ItemId watched) {
     int channel = world.random().nextInt(COUNT);
     unanswered++;
-    send(channel, ++issued[channel], watched);
+    send(channel, history.nextVersion(channel), watched);
   }
 
   private void send(int channel, long version, ItemId watched) {
@@ -67,7 +68,8 @@ final class Channels {
             return;
           }
           unanswered--;
-          if (version == issued[channel]) {
+          history.acknowledge(channel, version);
+          if (version == history.issued(channel)) {
             tokens.set(channel, result.token());
           }
           watch(watched, result.token(), channel, version);
@@ -123,11 +125,11 @@ final class Channels {
   void checkSettled(ItemId id, Row row) {
     for (int channel = 0; channel < COUNT; channel++) {
       referee.require(
-          !inherits(row, channel) || shownVersion(row) == issued[channel],
+          !inherits(row, channel) || shownVersion(row) == history.issued(channel),
           Check.CONVERGES,
           "%s lacks version %d of its channel: %s",
           id,
-          issued[channel],
+          history.issued(channel),
           row);
     }
   }

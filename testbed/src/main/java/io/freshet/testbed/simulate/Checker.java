@@ -37,6 +37,8 @@ final class Checker {
 
   private record ViewName(int shard, long index, long sequence, int lastHash) {}
 
+  final ParentHistory parents = new ParentHistory();
+
   private final Referee referee;
   private final Map<ItemId, ItemHistory> items = new LinkedHashMap<>();
   private final Map<ViewName, Long> viewDigests = new HashMap<>();
@@ -53,7 +55,7 @@ final class Checker {
   }
 
   ItemHistory track(ItemId id) {
-    return items.computeIfAbsent(id, ItemHistory::new);
+    return items.computeIfAbsent(id, _ -> new ItemHistory(id, parents));
   }
 
   Collection<ItemHistory> items() {

@@ -76,7 +76,8 @@ final class Inheritance {
 
   /** The link goes once its parent has been found harmless. */
   private static boolean isLeftOf(ItemHistory item, Version version, Fields binding) {
-    return binding.equals(Schema.onlyTheExpiry(version.part(0)))
+    return (binding.equals(Schema.onlyTheExpiry(version.part(0)))
+            && item.mayHaveHarmlessParent(version))
         || binding.equals(Schema.onlyTheExpiryAndLink(item.id, version));
   }
 

@@ -1,5 +1,7 @@
 package io.freshet.testbed.simulate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.freshet.model.Change;
 import io.freshet.model.ItemId;
 import io.freshet.model.Outcome;
@@ -8,7 +10,9 @@ import io.freshet.model.Version;
 import io.freshet.model.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What clients have sent for one item, and what they were told. */
@@ -75,12 +79,31 @@ final class ItemHistory {
   final Lives lives = new Lives();
   final LateDeletes lateDeletes = new LateDeletes();
 
-  ItemHistory(ItemId id) {
+  private final ParentHistory parents;
+
+  /**
+   * By version of {@link Schema#QUALITY}: how far its parents had come before it was first sent.
+   */
+  private final Map<Long, long[]> parentFloors = new HashMap<>();
+
+  ItemHistory(ItemId id, ParentHistory parents) {
     this.id = id;
+    this.parents = parents;
+  }
+
+  /** Whether the parent that this value of {@link Schema#QUALITY} names can have been harmless. */
+  boolean mayHaveHarmlessParent(Version version) {
+    Object parent = Schema.channelIn(id, version);
+    return parent == null
+        || parents.mayHaveBeenHarmless(parent, requireNonNull(parentFloors.get(version.part(0))));
   }
 
   Version nextVersion(int group) {
-    return Version.of(++issued[group]);
+    issued[group]++;
+    if (group == Schema.QUALITY) {
+      parentFloors.put(issued[group], parents.floors());
+    }
+    return Version.of(issued[group]);
   }
 
   List<Answer> answersSoFar() {

@@ -139,6 +139,11 @@ final class Schema {
     return Fields.of(null, null, whole.get(LINK), whole.get(ENDS));
   }
 
+  /** The parent that this value of {@link #QUALITY} names, if any. */
+  static @Nullable Object channelIn(ItemId id, Version version) {
+    return value(id, QUALITY, version, false).get(LINK);
+  }
+
   static String rank(long number) {
     return "0".repeat(40) + number;
   }

@@ -66,7 +66,7 @@ final class Simulation {
     clients = new Clients(world, referee, checker, cluster);
     operator = new Operator(cluster);
     nemesis = new Nemesis(world, referee, cluster, health, operator);
-    channels = new Channels(world, referee, cluster);
+    channels = new Channels(world, referee, cluster, checker.parents);
     traffic = new Traffic(world, checker, cluster, clients, channels);
     viewers = new Viewers(world, referee, cluster);
     beside =

@@ -227,7 +227,9 @@ final class Traffic {
 
   /** A version that arrives late or twice. */
   private Version recentVersion(ItemHistory item, int group) {
-    item.issued[group] = Math.max(1, item.issued[group]);
+    if (item.issued[group] == 0) {
+      item.nextVersion(group);
+    }
     return Version.of(Math.max(1, item.issued[group] - random.nextInt(3)));
   }
 
