@@ -96,4 +96,4 @@ JUnit then failed to delete that test's folder. `LocalCluster` had waited only f
 The test now plants them once that scan is recorded. Its assertions are the same.
 
 At a load average of 130, `ProcessesTest`'s first write was once answered `duplicate`. Its kept log shows every leader moving to one node at about that time, so the gateway probably sent the write twice, as it may. Nothing was changed.
-In that run `FaultsTest` saw `freshet recover` refuse, since no leader of a shard answered, while `status` later said that every shard had its majority. The cause was not found.
+In that run `FaultsTest` saw `freshet recover` refuse, since no leader of a shard answered, while `status` later said that every shard had its majority. It had [met an election](bugs/recovery-refused-during-election.md).

@@ -56,11 +56,27 @@ The trial failed twice that day, and both times the product was wrong: [once](bu
 ## A reading of all changes since 0.6.0
 
 A model that wrote none of them read the eight fault tests, checkers and timers that lost most lines, the latest changes of other tests, and the guarantees, at `9d9d7e83`. It ran nothing.
-`TwoCopiesTest`, `SimulationTest`, `CopyableIndexes`, `Measurement` and `FaultsCommand` are as strict as they were. `Probes` has the same conditions, but reads a flood's freshness lower. These four are weaker, and are not mended yet.
+`TwoCopiesTest`, `SimulationTest`, `CopyableIndexes`, `Measurement` and `FaultsCommand` are as strict as they were. `Probes` has the same conditions, but reads a flood's freshness lower. These four were weaker, and have been mended.
 
-| Where | What is weaker | The mend |
+| Where | What was weaker | Now |
 |---|---|---|
-| The promise about API keys | A node that has been cut off for over five minutes now takes a revoked key for `recover` too, and not only for status, metrics and `vouch`. A recovery suspends every key but the one that ran it | Let only the admin key of the nodes' credentials run a recovery |
-| `BatchTest` | Its wait for answers that must not come fell from 500 to 150 ms, since a stuck batch is now made again after about 300. No test keeps the later attempts' cuts unconfirmed | Add a case in which no read is ever confirmed, and every search fails and blames the cut |
-| `Inheritance.isLeftOf` | It accepts a dropped link without checking that its parent was harmless. The old check required the exact link | Check the parent |
-| `UnevenScript` | Relays now begin above 40 nodes to ask, so at 75 nodes it freezes a replica and no relay. The relay's case runs only with all faults | Run it at 123 nodes by default |
+| The promise about API keys | A node that had been cut off for over five minutes took a revoked key for `recover` too, and not only for status, metrics and `vouch` | [Only the admin key of its credentials](bugs/revoked-key-runs-recovery.md) may recover there. That one key is still an exception, if it was itself revoked unheard |
+| `BatchTest` | Its wait for answers that must not come fell from 500 to 150 ms, since a stuck batch is now made again after about 300. No test kept the later attempts' cuts unconfirmed | A case confirms no read ever, by refusal or by silence, with and without a hub. Every search must fail and blame the cut |
+| `Inheritance.isLeftOf` | It accepted a dropped link without checking that its parent was harmless | The parent must have had a version that does not ban, from the one that was acknowledged before the value was first sent, to the last one sent |
+| `UnevenScript` | Relays now begin above 40 nodes to ask, so at 75 nodes it freezes a replica and no relay. The relay's case ran only with all faults | `UnevenFleetTest` runs 123 nodes by default, and requires that a relay was frozen. It took 224 s on four busy cores |
+
+The new case of `BatchTest` found two things. The fake's plain read ignored the confirmation, so later attempts were answered. And a search that waited for a stuck hub blamed only the replicas.
+A hub does not say what it waits for, so that message now names both causes. Without a hub, the test asks for the exact one.
+
+To try the check of inherited links, `Raising` was made to drop a banned parent's link too. The check failed 26 of 80 seeds on three nodes. On the real code it failed none of 258 seeds of five scenarios.
+One of those seeds failed another check, and [that is open](bugs/no-view-after-split-and-switch.md).
+
+## Two failures on a crowded machine
+
+| Test | Cause | What was done |
+|---|---|---|
+| `FaultsTest`, the lost control group | [`recover` met a shard between two leaders](bugs/recovery-refused-during-election.md), and did not ask again | The product is fixed, and the test is the same |
+| `ProcessesTest`, `duplicate` for a first write | Its log shows shard 0 changing leader, then 3.5 s of silence, and one node taking over the control group and two shards. `WriteSender` sends a write again if its leader is silent for 600 ms beyond the wait for admission, and the copy is a `duplicate` | Nothing. The write was stored once |
+| `ProcessesTest`, `unavailable` | Its logs are gone. `LeaderRouter` gives up after 4 s without a leader, which a slightly longer stall would cause | Nothing. That is the documented answer |
+
+The causes of the last two come from the log and the code, and were not reproduced. Both need nodes that stand still for seconds, and a test that accepted either answer would be looser, so it stays as it is.
