@@ -1,5 +1,6 @@
 package io.freshet.search.query;
 
+import io.freshet.model.Cut;
 import io.freshet.runtime.Loop;
 import io.freshet.search.query.route.Attempt;
 import io.freshet.search.query.route.ReplicaChooser;
@@ -7,6 +8,7 @@ import io.freshet.search.query.route.Scatter;
 import io.freshet.search.query.wire.QueryRequest;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,17 @@ final class ViewLeases {
    */
   private static final Duration WARY_FOR = Duration.ofSeconds(2);
 
+  /** The margin is for the renewal, or the fetch, to arrive in. */
+  private static final Duration MARGIN = FIRST_ASKED_AT.multipliedBy(2);
+
+  /**
+   * @param dueNanos when the next one is needed
+   */
+  private record Renewal(BitSet shards, Duration length, long dueNanos) {}
+
+  /** The searches of one read of the cut ask the same replicas, so one renewal serves them all. */
+  private final IdentityHashMap<Cut, Renewal> renewals = new IdentityHashMap<>();
+
   private final Loop loop;
   private final ReplicaChooser replicas;
   private long waryUntilNanos;
@@ -35,6 +48,10 @@ final class ViewLeases {
     this.loop = replicas.loop();
     this.replicas = replicas;
     this.waryUntilNanos = loop.nanoTime();
+  }
+
+  private void beWary() {
+    waryUntilNanos = loop.nanoTime() + WARY_FOR.toNanos();
   }
 
   /** The leases of one search, from its first calls until it has its page. */
@@ -72,21 +89,34 @@ final class ViewLeases {
       if (timer != null) {
         timer.cancel();
         if (loop.nanoTime() - beganNanos >= FIRST_ASKED_AT.toNanos()) {
-          waryUntilNanos = loop.nanoTime() + WARY_FOR.toNanos();
+          beWary();
         }
       }
     }
 
     private void renew(Duration last) {
+      Renewal shared = renewals.get(attempt.cut());
+      long now = loop.nanoTime();
+      beWary();
+      if (shared != null && shared.shards().equals(shards) && shared.dueNanos() - now > 0) {
+        timer =
+            loop.schedule(Duration.ofNanos(shared.dueNanos() - now), () -> renew(shared.length()));
+        return;
+      }
       Duration next = last.multipliedBy(GROWTH);
+      // A replica holds a view no longer than the search that asks for it may take.
+      long lasts = Math.clamp(attempt.deadlineNanos() - now - MARGIN.toNanos(), 0, next.toNanos());
+      Renewal own = new Renewal(shards, next, now + lasts);
+      Cut cut = attempt.cut();
+      renewals.put(cut, own);
+      loop.schedule(Duration.ofNanos(lasts), () -> renewals.remove(cut, own));
       new Scatter(replicas, attempt, _ -> QueryRequest.newBuilder().setHoldMillis(withMargin(next)))
           .askThroughRelays(shards);
       timer = loop.schedule(next, () -> renew(next));
     }
 
-    /** The margin is for the renewal, or the fetch, to arrive in. */
     private static int withMargin(Duration time) {
-      return (int) time.plus(FIRST_ASKED_AT.multipliedBy(2)).toMillis();
+      return (int) time.plus(MARGIN).toMillis();
     }
   }
 }

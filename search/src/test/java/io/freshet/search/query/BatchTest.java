@@ -10,6 +10,7 @@ import io.freshet.runtime.UnavailableException;
 import io.freshet.runtime.rpc.Header;
 import io.freshet.search.query.TestCluster.Node;
 import io.freshet.search.query.route.Scatter;
+import io.freshet.search.query.wire.QueryRequest;
 import io.freshet.simulation.Conditions;
 import io.freshet.simulation.Network;
 import java.nio.file.Path;
@@ -94,6 +95,26 @@ class BatchTest {
     assertThat(together(requests)).isEqualTo(alone);
     assertThat(cluster.nodes).filteredOn(node -> node.rankingsToFail == 0).isNotEmpty();
     assertThat(calls).hasSizeLessThan(5 * NODES);
+  }
+
+  @Test
+  void slowMembersThatAreAskedAloneShareTheRenewalsOfTheirLeases() {
+    List<JsonNode> requests = requests(20);
+    List<JsonNode> alone = alone(requests);
+    calls.clear();
+    for (Node node : cluster.nodes) {
+      node.rankingsToFail = requests.size();
+      node.queryTime = Duration.ofMillis(300);
+    }
+    assertThat(together(requests)).isEqualTo(alone);
+    assertThat(
+            calls.stream()
+                .map(call -> (QueryRequest) call.body())
+                .filter(call -> call.getHoldMillis() > 0)
+                .filter(
+                    call -> call.getQuestionCase() == QueryRequest.QuestionCase.QUESTION_NOT_SET)
+                .count())
+        .isBetween(1L, 3L * NODES);
   }
 
   @Test
