@@ -69,7 +69,9 @@ The new case of `BatchTest` found two things. The fake's plain read ignored the 
 A hub does not say what it waits for, so that message now names both causes. Without a hub, the test asks for the exact one.
 
 To try the check of inherited links, `Raising` was made to drop a banned parent's link too. The check failed 26 of 80 seeds on three nodes. On the real code it failed none of 258 seeds of five scenarios.
-One of those seeds failed another check, and [that is open](bugs/no-view-after-split-and-switch.md).
+
+One of those seeds, 10 of `chains` on three nodes, failed `converges`, and that check was wrong. It read the heads once, and then wanted a view at exactly those, although a split had moved shard 0's head since.
+A replica that lacks such a view must now have one at the present heads. The seed then ends after 32 simulated seconds. No other model has checked this change yet.
 
 ## Two failures on a crowded machine
 

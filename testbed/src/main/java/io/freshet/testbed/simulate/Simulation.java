@@ -193,15 +193,20 @@ final class Simulation {
     referee.throwIfViolated();
   }
 
+  private Fence heads() {
+    return insist((done, failed) ->
+        cluster.ask(cluster.anyMachine(), node -> node.staging().fence(), done, failed));
+  }
+
   private void checkConvergence() {
     referee.tell("writes stop");
     world.runFor(Duration.ofSeconds(1));
     awaitClients();
     await(() -> payAllDebts() ? Optional.empty() : Optional.of("some groups are still owed"));
-    Fence head =
-        this.<Fence>insist((done, failed) ->
-            cluster.ask(cluster.anyMachine(), node -> node.staging().fence(), done, failed));
-    await(() -> mend().or(() -> health.replicaBehind(head)));
+    Fence head = heads();
+    // A split that was asked for earlier may still move a head, and replicas drop their old views.
+    await(() ->
+        mend().or(() -> health.replicaBehind(head).flatMap(_ -> health.replicaBehind(heads()))));
     this.<Fence>insist((done, failed) ->
         cluster.ask(
             cluster.anyMachine(),
