@@ -2,6 +2,7 @@ package io.freshet.runtime.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.freshet.runtime.level.Release;
 import java.io.IOException;
@@ -14,22 +15,27 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
-/** One node's hold on a data folder whose level its release has. */
+/** One node's hold on a data folder that its release is not too old for. */
 final class FolderClaim implements AutoCloseable {
   static final String FORMAT_FILE = "FORMAT";
 
   private static final String BEFORE_LEVEL = "freshet data ";
 
+  /** Follows a level that is below the formats in the folder. Releases up to 0.6.0 refuse it. */
+  private static final String CLOSED = ", closed to earlier releases";
+
   /** Closing any channel to a file drops this process's lock on it, so none may be opened twice. */
   private static final Set<Path> CLAIMED = ConcurrentHashMap.newKeySet();
 
   private final Path folder;
+  private final Release release;
   private final FileChannel lock;
   private final ReadWriteLock ending = new ReentrantReadWriteLock();
   private int level;
 
-  private FolderClaim(Path folder, FileChannel lock) {
-    this.folder = folder;
+  private FolderClaim(Path folder, Release release, FileChannel lock) {
+ this.folder = folder;
+ this.release = release;
     this.lock = lock;
   }
 
@@ -45,8 +51,8 @@ final class FolderClaim implements AutoCloseable {
       if (lock.tryLock() == null) {
         throw inUse();
       }
-      FolderClaim claim = new FolderClaim(folder, lock);
-      claim.readLevel(release);
+      FolderClaim claim = new FolderClaim(folder, release, lock);
+ claim.readLevel();
       return claim;
     } catch (IOException refused) {
       if (lock != null) {
@@ -67,50 +73,48 @@ final class FolderClaim implements AutoCloseable {
 
   void mark(int reached) throws IOException {
     Path file = folder.resolve(FORMAT_FILE);
-    byte[] format = (BEFORE_LEVEL + reached + "\n").getBytes(UTF_8);
+    String format = formatAt(reached) + "\n";
     try {
-      DurableFiles.replace(file, format);
+      DurableFiles.replace(file, format.getBytes(UTF_8));
     } catch (IOException noNewFile) {
       if (!Files.exists(file)) {
         throw noNewFile;
       }
-      // A full disk still takes this. The text never gets shorter, and one sector cannot tear.
-      Files.write(file, format, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      // A full disk still takes this. The file never gets shorter, and one sector cannot tear.
+      String padded = Strings.padEnd(format, (int) Files.size(file), '\n');
+      Files.writeString(file, padded, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     }
     level = reached;
   }
 
-  /**
-   * Only a folder that is new, or from before there were rolling upgrades, is marked at a start.
-   */
-  private void readLevel(Release release) throws IOException {
+  private String formatAt(int at) {
+    return BEFORE_LEVEL + at + (at < release.oldestLevel() ? CLOSED : "");
+  }
+
+  /** Only a folder that is new, or below the release's oldest level, is marked at a start. */
+  private void readLevel() throws IOException {
     Path file = folder.resolve(FORMAT_FILE);
     if (!Files.exists(file)) {
-      mark(release.oldestLevel());
+      mark(Release.FIRST_LEVEL);
       return;
     }
     String format = Files.readString(file).strip();
     Integer found =
         format.startsWith(BEFORE_LEVEL)
-            ? Ints.tryParse(format.substring(BEFORE_LEVEL.length()))
+            ? Ints.tryParse(format.substring(BEFORE_LEVEL.length()).replace(CLOSED, ""))
             : null;
     if (found == null || found < 1) {
       throw new IOException(
           "its format is '%s', which %s does not know".formatted(format, release));
     }
     level = Math.max(found, Release.FIRST_LEVEL);
-    if (!release.speaks(level)) {
+    if (level > release.newestLevel()) {
       throw new IOException(
-          "its format is '%s', of level %d, and this %s is too %s"
-              .formatted(
-                  format,
-                  found,
-                  release,
-                  level > release.newestLevel()
-                      ? "old for that. A finished upgrade cannot be undone, so start the newer release"
-                      : "new for that. Upgrade to each release in between, and finish each upgrade"));
+          ("its format is '%s', of level %d, and this %s is too old for that. A finished upgrade"
+                  + " cannot be undone, so start the newer release")
+              .formatted(format, found, release));
     }
-    if (level > found) {
+    if (!format.equals(formatAt(level))) {
       mark(level);
     }
   }

@@ -18,7 +18,7 @@ final class Hellos {
 
   /** Why they must not speak, or null if they may. */
   static @Nullable String clash(Hello one, Hello other) {
-    return Stream.of(clashOfClusters(one, other), unspoken(one, other), unspoken(other, one))
+    return Stream.of(clashOfClusters(one, other), tooFarApart(one, other), tooFarApart(other, one), unspoken(one, other), unspoken(other, one))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -40,17 +40,33 @@ final class Hellos {
         : null;
   }
 
+  /** A release that lacks the cluster's level writes later formats, which the other must not get. */
+  private static @Nullable String tooFarApart(Hello member, Hello other) {
+    int level = member.getLevel();
+    boolean lacksIt = level < member.getOldestLevel();
+    return member.getCluster().isEmpty() || lacksIt == (level < other.getOldestLevel())
+        ? null
+        : ("%s is at level %d, at which its %s does not work with the %s of %s, since one is too new."
+                + " Stop every node, and then start them all with the newer release")
+            .formatted(member.getFrom(), level, releaseOf(member), releaseOf(other), other.getFrom());
+  }
+
+  private static Release releaseOf(Hello hello) {
+    return new Release(hello.getRelease(), hello.getOldestLevel(), hello.getNewestLevel());
+  }
+
   private static @Nullable String unspoken(Hello sender, Hello receiver) {
     if (sender.getCluster().isEmpty() && !receiver.getCluster().isEmpty()) {
       return ahead(sender, receiver);
     }
     Release release =
-        new Release(receiver.getRelease(), receiver.getOldestLevel(), receiver.getNewestLevel());
+        releaseOf(receiver);
+    int written = Math.max(sender.getLevel(), sender.getOldestLevel());
     // Two nodes without a cluster need only some level in common.
     int level =
         sender.getCluster().isEmpty()
-            ? Math.max(sender.getLevel(), Math.min(sender.getNewestLevel(), release.newestLevel()))
-            : sender.getLevel();
+            ? Math.max(written, Math.min(sender.getNewestLevel(), release.newestLevel()))
+            : written;
     return release.speaks(level)
         ? null
         : "%s is at level %d, and the %s of %s is too %s for that"

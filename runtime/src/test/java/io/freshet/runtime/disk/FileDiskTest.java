@@ -252,8 +252,6 @@ class FileDiskTest {
     Release newer = new Release("newer", 3, 4);
     Release newest = new Release("newest", 4, 5);
     Files.writeString(folder.resolve("FORMAT"), "freshet data 2\n");
-    assertThatThrownBy(() -> FileDisk.open(folder, newest, MEMORY)).hasMessageContaining("too new");
-    assertThat(folder.resolve("FORMAT")).hasContent("freshet data 2");
     FileDisk.open(folder, newer, MEMORY).close();
     assertThat(folder.resolve("FORMAT")).hasContent("freshet data 3");
     FileDisk.open(folder, older, MEMORY).close();
@@ -267,12 +265,29 @@ class FileDiskTest {
   }
 
   @Test
+  void aFolderBelowTheOldestLevelKeepsItsLevelAndIsClosedToEarlierReleases() throws IOException {
+    close();
+    String closed = "freshet data 3, closed to earlier releases";
+    for (String found : List.of("freshet data 1", "freshet data 2", "freshet data 3", closed)) {
+      Files.writeString(folder.resolve("FORMAT"), found + "\n");
+      try (FileDisk opened = FileDisk.open(folder, Release.THIS, MEMORY)) {
+        assertThat(opened.level()).isEqualTo(3);
+      }
+      assertThat(folder.resolve("FORMAT")).hasContent(closed);
+    }
+    try (FileDisk finished = FileDisk.open(folder, Release.THIS, MEMORY)) {
+      finished.markLevel(4);
+    }
+    assertThat(folder.resolve("FORMAT")).hasContent("freshet data 4");
+  }
+
+  @Test
   void aFolderThatTakesNoNewFileIsStillMarked(@TempDir Path full) throws IOException {
-    try (FileDisk marked = FileDisk.open(full, new Release("newer", 3, 4), MEMORY)) {
+    try (FileDisk marked = FileDisk.open(full, Release.THIS, MEMORY)) {
       Files.createDirectory(full.resolve(".FORMAT.new"));
       marked.markLevel(4);
     }
-    assertThat(full.resolve("FORMAT")).hasContent("freshet data 4");
+    assertThat(Files.readString(full.resolve("FORMAT")).strip()).isEqualTo("freshet data 4");
   }
 
   @Test

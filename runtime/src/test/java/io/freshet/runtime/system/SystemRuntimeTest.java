@@ -282,8 +282,33 @@ class SystemRuntimeTest {
   }
 
   @Test
+  void aReleaseThatLacksTheClustersLevelWorksOnlyWithItsLike() throws IOException {
+    Environment newer = startIn("one", 4, 5);
+    for (Environment older :
+        List.of(startIn("one", 3, 3), startIn("one", 3, 4), startIn("", 3, 4))) {
+      assertThatThrownBy(echo(newer, older)::join).hasMessageContaining("Stop every node");
+      assertThatThrownBy(echo(older, newer)::join).hasMessageContaining("Stop every node");
+      assertThat(older.level().current()).isEqualTo(3);
+    }
+    awaitEcho(newer, startIn("one", 4, 5));
+    awaitEcho(newer, startIn("", 4, 5));
+    assertThat(newer.level().current()).isEqualTo(3);
+    assertThat(failure).isNotDone();
+  }
+
+  @Test
+  void aMemberThatMissedTheFinishOfTheLastUpgradeFollowsANewerRelease() throws IOException {
+    Environment newer = startIn("one", 4, 5);
+    reach(newer, 4);
+    Environment late = startIn("one", 3, 4);
+    awaitEcho(late, newer);
+    assertThat(late.level().current()).isEqualTo(4);
+  }
+
+  @Test
   void aNewcomerIsRefusedUnlessItSpeaksTheLevelOfTheCluster() throws IOException {
     Environment member = startIn("one", 4, 5);
+    reach(member, 4);
     assertThatThrownBy(echo(startIn("", 3, 3), member)::join).hasMessageContaining("too old");
     assertThatThrownBy(echo(startIn("", 5, 6), member)::join).hasMessageContaining("too new");
     Environment marked = startIn("", 4, 5);
