@@ -43,11 +43,6 @@ public record LogEvent(
       return new Images(other, after, followsAHole, row, isCopy);
     }
 
-    /** What release 0.5.0 can read of them. */
-    public Images before06() {
-      return new Images(before, after, followsAHole, 0, false);
-    }
-
     private void writeTo(ByteWriter out) {
       out.varint(before).varint(after).varint(row << 2 | (isCopy ? 2 : 0) | (followsAHole ? 1 : 0));
     }

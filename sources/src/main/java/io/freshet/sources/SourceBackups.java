@@ -218,7 +218,6 @@ public final class SourceBackups {
   /** Whether the group's topics count their times in microseconds. */
   public Optional<JsonNode> microseconds(GroupSpec group) throws InterruptedException {
     return Optional.ofNullable(TimeVersions.choice(context, group).get())
-        .filter(_ -> context.isSince06())
         .map(chosen -> Json.MAPPER.createObjectNode().put("chosen", chosen));
   }
 

@@ -391,8 +391,7 @@ public final class Sources implements AutoCloseable {
             Row row = requireNonNull(stored.get(Target.of(found)));
             Cell cell = row.cell(found.group());
             boolean mayLackPardon =
-                context.isSince06()
-                    && withGaps.contains(found.group())
+                withGaps.contains(found.group())
                     && cell.marks().lineage().isLogged()
                     && cell.changedAt() <= found.readAfter();
             if (!mayLackPardon

@@ -209,7 +209,7 @@ public final class AdminClient implements Admin {
 
   private Delta.Builder configured(Layout layout, Configuration next) {
     Configuration present = own.configuration();
-    Configuration noted = layout.level() >= Release.LEVEL_06 ? LateRules.notedIn(next) : next;
+    Configuration noted = LateRules.notedIn(next);
     if (layout.level() >= Release.LEVEL_07 && present != null) {
       noted = TableHistory.notedIn(noted, present);
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class LateRules {
   private LateRules() {}
 
-  /** A configuration that is about to be installed, with such groups noted. It needs level 4. */
+  /** A configuration that is about to be installed, with such groups noted. */
   public static Configuration notedIn(Configuration next) {
     // A backup does not say under which rules its values came.
     boolean isRestored = next.restoring() == Restoring.LOADING;

@@ -34,8 +34,8 @@ final class FolderClaim implements AutoCloseable {
   private int level;
 
   private FolderClaim(Path folder, Release release, FileChannel lock) {
- this.folder = folder;
- this.release = release;
+    this.folder = folder;
+    this.release = release;
     this.lock = lock;
   }
 
@@ -52,7 +52,7 @@ final class FolderClaim implements AutoCloseable {
         throw inUse();
       }
       FolderClaim claim = new FolderClaim(folder, release, lock);
- claim.readLevel();
+      claim.readLevel();
       return claim;
     } catch (IOException refused) {
       if (lock != null) {

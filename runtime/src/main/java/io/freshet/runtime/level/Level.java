@@ -35,11 +35,6 @@ public final class Level {
     return current;
   }
 
-  /** Whether the formats and defaults of release 0.6.0 are in force. Any thread may call. */
-  public boolean isSince06() {
-    return current >= Release.LEVEL_06;
-  }
-
   /** Whether the formats and defaults of release 0.7.0 are in force. Any thread may call. */
   public boolean isSince07() {
     return current >= Release.LEVEL_07;

@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNullElse;
  * A build of Freshet, and the levels whose formats it can read and write.
  *
  * @param name only for people, since nothing is decided by it
- * @param oldestLevel in a cluster that is below it, the release writes the formats of this level all
- *     the same, and so works with no release that has the cluster's
+ * @param oldestLevel in a cluster that is below it, the release writes the formats of this level
+ *     all the same, and so works with no release that has the cluster's
  */
 public record Release(String name, int oldestLevel, int newestLevel) {
   /** That of release 0.5.0 and all before it, and of a cluster that has no shards yet. */

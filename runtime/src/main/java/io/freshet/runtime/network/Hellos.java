@@ -18,7 +18,12 @@ final class Hellos {
 
   /** Why they must not speak, or null if they may. */
   static @Nullable String clash(Hello one, Hello other) {
-    return Stream.of(clashOfClusters(one, other), tooFarApart(one, other), tooFarApart(other, one), unspoken(one, other), unspoken(other, one))
+    return Stream.of(
+            clashOfClusters(one, other),
+            tooFarApart(one, other),
+            tooFarApart(other, one),
+            unspoken(one, other),
+            unspoken(other, one))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
@@ -40,7 +45,9 @@ final class Hellos {
         : null;
   }
 
-  /** A release that lacks the cluster's level writes later formats, which the other must not get. */
+  /**
+   * A release that lacks the cluster's level writes later formats, which the other must not get.
+   */
   private static @Nullable String tooFarApart(Hello member, Hello other) {
     int level = member.getLevel();
     boolean lacksIt = level < member.getOldestLevel();
@@ -48,7 +55,8 @@ final class Hellos {
         ? null
         : ("%s is at level %d, at which its %s does not work with the %s of %s, since one is too new."
                 + " Stop every node, and then start them all with the newer release")
-            .formatted(member.getFrom(), level, releaseOf(member), releaseOf(other), other.getFrom());
+            .formatted(
+                member.getFrom(), level, releaseOf(member), releaseOf(other), other.getFrom());
   }
 
   private static Release releaseOf(Hello hello) {
@@ -59,8 +67,7 @@ final class Hellos {
     if (sender.getCluster().isEmpty() && !receiver.getCluster().isEmpty()) {
       return ahead(sender, receiver);
     }
-    Release release =
-        releaseOf(receiver);
+    Release release = releaseOf(receiver);
     int written = Math.max(sender.getLevel(), sender.getOldestLevel());
     // Two nodes without a cluster need only some level in common.
     int level =

@@ -9,7 +9,6 @@ import io.freshet.model.ByteReader;
 import io.freshet.model.ByteWriter;
 import io.freshet.model.ItemRecord;
 import io.freshet.model.config.Configuration;
-import io.freshet.runtime.level.Release;
 import io.freshet.search.IndexFiles;
 import io.freshet.search.IndexView;
 import io.freshet.search.Progress;
@@ -173,8 +172,7 @@ final class ColumnarIndex implements ShardIndex {
     records = new RecordStore(space, node.keeper::isCacheFull);
     vectors = new VectorIndex(space);
     node.openIndexes.incrementAndGet();
-    PendingGroups pending =
-        new PendingGroups(columns, () -> node.level.getAsInt() >= Release.LEVEL_06);
+    PendingGroups pending = new PendingGroups(columns);
     fields =
         new FieldIndexes(
             space, vectors, records.words().vocabulary(), pending, node.overlayBudget(0));

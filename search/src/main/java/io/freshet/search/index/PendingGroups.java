@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,6 @@ final class PendingGroups {
   }
 
   private final Columns columns;
-  private final BooleanSupplier mayMarkUnreached;
 
   /** By group id. An item's entry is 0, {@link #OWED} or {@link #UNREACHED}. */
   private final List<Column> marks = new ArrayList<>();
@@ -77,13 +75,9 @@ final class PendingGroups {
 
   private long sweepSteps;
 
-  /**
-   * @param mayMarkUnreached false while release 0.5.0, which would not end such marks, may get the
-   *     files
-   */
-  PendingGroups(Columns columns, BooleanSupplier mayMarkUnreached) {
+  PendingGroups(Columns columns) {
     this.columns = columns;
-    this.mayMarkUnreached = mayMarkUnreached;
+
     sweep = columns.has(SWEEP) ? columns.column(SWEEP) : null;
     while (columns.has(name(marks.size()))) {
       addGroup();
@@ -121,7 +115,7 @@ final class PendingGroups {
   }
 
   private void beginSweep(int group) {
-    if (columns.items() > 0 && mayMarkUnreached.getAsBoolean()) {
+    if (columns.items() > 0) {
       Sweep left = left();
       sweep = columns.column(SWEEP);
       int firstGroup = left.items() == 0 ? group : Math.min(group, left.firstGroup());
@@ -197,8 +191,7 @@ final class PendingGroups {
   private void markUnreached(int ordinal, IntPredicate isAwaited) {
     for (int group : requireNonNull(passes).groups().keySet()) {
       if (group >= marks.size() || !has(ordinal, group)) {
-        boolean waits = isAwaited.test(group) && mayMarkUnreached.getAsBoolean();
-        mark(ordinal, group, waits ? UNREACHED : 0);
+        mark(ordinal, group, isAwaited.test(group) ? UNREACHED : 0);
       }
     }
   }

@@ -65,16 +65,13 @@ public final class RankingChanges {
     return !lacksHistory && Math.min(settled, readUnder.version()) >= changed;
   }
 
-  /** Before the finish of the upgrade, the control leader may be one that settles nothing. */
   private void note(Configuration configuration) {
     Configuration last = noted;
     if (last != null && configuration.version() <= last.version()) {
       return;
     }
     noted = configuration;
-    if (!environment.level().isSince06()) {
-      return;
-    }
+
     if (configuration.changesRanking()) {
       noteChange(configuration.version());
     } else if (last == null) {

@@ -43,8 +43,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,15 +88,6 @@ public final class Erasure {
     }
   }
 
-  /** Thrown for a row that only the rules of release 0.6.0 erase rightly. */
-  public static final class NeedsUpgradeException extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    private NeedsUpgradeException() {
-      super("this erasure needs the rules of release 0.6.0. Run `freshet upgrade finish` first");
-    }
-  }
-
   private final Environment env;
   private final Control control;
   private final StagingService shards;
@@ -106,12 +95,6 @@ public final class Erasure {
 
   private final Purger purger;
   private CompletableFuture<?> ownPass = completedFuture(true);
-
-  /** When a pass last had to leave rows until the upgrade is finished. */
-  private volatile long partialPassMillis;
-
-  /** Such a node makes the pass itself during an upgrade, since a leader of 0.5.0 would not. */
-  private volatile boolean knowsOfWait;
 
   public Erasure(Environment env, Control control, StagingService shards, Purger purger) {
 
@@ -132,10 +115,7 @@ public final class Erasure {
   }
 
   private void tick() {
-    if (ownPass.isDone()
-        && (env.level().isSince06()
-            || Math.abs(env.loop().wallMillis() - partialPassMillis) >= BETWEEN_PASSES.toMillis())
-        && (isLeader() || (knowsOfWait && !env.level().isSince06()))) {
+    if (ownPass.isDone() && isLeader()) {
       ownPass =
           Task.inBackground(this::passIfDue)
               .exceptionally(failure -> {
@@ -165,14 +145,7 @@ public final class Erasure {
 
   /** Has every deleted item and parent erased now. */
   public CompletableFuture<?> askForPass() {
-    return Task.inBackground(() -> {
-      if (env.level().isSince06()) {
-        return update(Order::askingForPass);
-      }
-      // A round of its own, so that no pass which has begun already counts.
-      long round = update(order -> order.plus(order.fence())).round();
-      return updateWait(wait -> wait.wantingPassAt(round));
-    });
+    return Task.inBackground(() -> update(Order::askingForPass));
   }
 
   /** Erases whatever had this id and is deleted. It is safe to repeat. */
@@ -200,7 +173,7 @@ public final class Erasure {
     }
     OptionalLong last = wait.completing(round, order);
     if (last.isEmpty()) {
-      return completedFuture(List.of(whyPassLasts()));
+      return completedFuture(List.of("the rows are being looked through"));
     }
     if (last.getAsLong() == 0) {
       return completedFuture(List.of());
@@ -219,9 +192,7 @@ public final class Erasure {
 
   /** What keeps erasure from going on, on the nodes that answer. Any thread may call. */
   public CompletableFuture<List<String>> problems() {
-    if (!env.level().isSince06()) {
-      return completedFuture(List.of());
-    }
+
     return Futures.onLoop(
             env.loop(),
             () ->
@@ -245,27 +216,13 @@ public final class Erasure {
         .exceptionally(_ -> List.of());
   }
 
-  private String whyPassLasts() {
-    return "the rows are being looked through"
-        + (env.level().isSince06()
-            ? ""
-            : ", and some may have to wait for `freshet upgrade finish`");
-  }
-
   private Begun eraseNow(ItemId id) throws InterruptedException {
     Task.await(control.admin().catchUp());
     ClusterMap map = mapWithoutSplits();
     Configuration configuration = configuration();
     Orphans orphans = new Orphans(staging, configuration);
     List<Item> rows = deletedRowsOf(id, orphans);
-    List<ItemId> ids =
-        toCut(
-            configuration,
-            rows,
-            /* wholly= */ true,
-            () -> {
-              throw new NeedsUpgradeException();
-            });
+    List<ItemId> ids = toCut(configuration, rows, /* wholly= */ true);
     boolean isTidy = order().isTidyUnder(configuration);
     ErasedLetters letters = new ErasedLetters(staging, configuration);
     Set<Integer> touched = new TreeSet<>();
@@ -343,25 +300,21 @@ public final class Erasure {
         .anyMatch(group -> group.many() && configuration.connectorOf(group) != null);
   }
 
-  /**
-   * Those of the rows that have something to lose.
-   *
-   * @param ifTooEarly runs for each that the rules still in force would cut wrongly. It is left out
-   */
-  private List<ItemId> toCut(
-      Configuration configuration, List<Item> rows, boolean wholly, Runnable ifTooEarly) {
+  /** Those of the rows that have something to lose. */
+  private static List<ItemId> toCut(Configuration configuration, List<Item> rows, boolean wholly) {
     List<ItemId> ids = new ArrayList<>();
     for (Item item : rows) {
       Row row = item.row();
-      Function<Edition, Row> erased =
-          edition ->
-              new Erasures(
-                      configuration, row, _ -> Fields.EMPTY, row.sequence() + 1, edition, wholly)
-                  .erased(item.id());
-      Row left = erased.apply(Edition.CURRENT);
-      if (!env.level().isSince06() && !left.equals(erased.apply(Edition.WITH_LIVES))) {
-        ifTooEarly.run();
-      } else if (!left.equals(row)) {
+      Row left =
+          new Erasures(
+                  configuration,
+                  row,
+                  _ -> Fields.EMPTY,
+                  row.sequence() + 1,
+                  Edition.CURRENT,
+                  wholly)
+              .erased(item.id());
+      if (!left.equals(row)) {
         ids.add(item.id());
       }
     }
@@ -393,7 +346,7 @@ public final class Erasure {
     requireNoLinksBackSince(configuration);
     Fence began = Task.await(staging.fence());
     boolean leftChildren = false;
-    AtomicBoolean isPartial = new AtomicBoolean();
+
     for (Placement shard : map.shards()) {
       // Under another configuration or release, a row that has not changed may have more to lose.
       long changedAfter =
@@ -401,19 +354,13 @@ public final class Erasure {
                   && !new Orphans(staging, configuration).mayHaveParents()
               ? before.pass().through().getOrDefault(shard.shard(), 0L)
               : 0;
-      leftChildren |=
-          eraseRows(configuration, shard.shard(), changedAfter, () -> isPartial.set(true));
+      leftChildren |= eraseRows(configuration, shard.shard(), changedAfter);
     }
     patiently(() -> new ErasedLetters(staging, configuration).removeOvertaken());
     Fence through = patiently(this::settle);
     requireNoSplitSince(map);
     requireNoLinksBackSince(configuration);
-    if (isPartial.get()) {
-      // All else still goes within its 30 days. The pass stays due.
-      update(order -> order.plus(through));
-      partialPassMillis = now;
-      return false;
-    }
+
     Long tidyUnder = leftChildren ? null : configuration.version();
     Order.Pass ended = new Order.Pass(now, began.sequences(), before.passesAsked(), tidyUnder);
     long made = update(order -> order.plus(through).after(ended)).round();
@@ -422,8 +369,7 @@ public final class Erasure {
   }
 
   /** Says whether it has left orphaned children, whose items may yet be deleted. */
-  private boolean eraseRows(
-      Configuration configuration, int shard, long changedAfter, Runnable ifTooEarly)
+  private boolean eraseRows(Configuration configuration, int shard, long changedAfter)
       throws InterruptedException {
     Orphans orphans = new Orphans(staging, configuration);
     boolean leftChildren = false;
@@ -438,11 +384,11 @@ public final class Erasure {
       leftChildren |=
           orphaned.stream().filter(orphans::isChild).count()
               > ended.stream().filter(orphans::isChild).count();
-      List<ItemId> wholly = toCut(configuration, ended, /* wholly= */ true, ifTooEarly);
+      List<ItemId> wholly = toCut(configuration, ended, /* wholly= */ true);
       if (!wholly.isEmpty()) {
         cut(shard, wholly, /* wholly= */ true);
       }
-      List<ItemId> ids = toCut(configuration, page.items(), /* wholly= */ false, ifTooEarly);
+      List<ItemId> ids = toCut(configuration, page.items(), /* wholly= */ false);
       if (!ids.isEmpty() || page.next() == null) {
         cut(shard, ids, /* wholly= */ false);
       }
@@ -523,16 +469,11 @@ public final class Erasure {
   private CompletableFuture<PassWait> readWait() {
     return PassWait.STORED
         .read(control.metadata())
-        .thenApply(stored -> noted(stored.orElse(PassWait.NONE)));
+        .thenApply(stored -> stored.orElse(PassWait.NONE));
   }
 
   private PassWait updateWait(UnaryOperator<PassWait> change) throws InterruptedException {
-    return noted(PassWait.STORED.update(control.metadata(), PassWait.NONE, change));
-  }
-
-  private PassWait noted(PassWait wait) {
-    knowsOfWait = wait.isOpen();
-    return wait;
+    return PassWait.STORED.update(control.metadata(), PassWait.NONE, change);
   }
 
   private ClusterMap map() {

@@ -3,8 +3,7 @@ package io.freshet.server.erasure;
 import java.util.OptionalLong;
 
 /**
- * The rounds that are not done before a pass over all rows. It is stored beside the {@link Order},
- * where release 0.5.0 neither drops it nor answers it with a pass of its own, which misses values.
+ * The rounds that are not done before a pass over all rows. It is stored beside the {@link Order}.
  *
  * @param from every round from this one on waits; 0 if none does
  * @param wantedAt a pass must begin in this round or later; 0 if none must

@@ -68,28 +68,25 @@ public final class Purger {
    * @param left what the node has yet to do for the round that was asked about; null if nothing
    * @param indexes the shards whose index it has yet to write anew
    * @param stuck those of them that it cannot, so that no other node waits for its turn
-   * @param current the shards whose searches it answers. Release 0.5.0 tells neither
+   * @param current the shards whose searches it answers
    */
   record Report(
-      @Nullable String left,
-      List<Integer> indexes,
-      @Nullable List<Integer> stuck,
-      @Nullable List<Integer> current) {
+      @Nullable String left, List<Integer> indexes, List<Integer> stuck, List<Integer> current) {
     boolean isStuck(int shard) {
-      return stuck != null && stuck.contains(shard);
+      return stuck.contains(shard);
     }
 
     boolean isCurrent(int shard) {
-      return current != null && current.contains(shard);
+      return current.contains(shard);
     }
   }
 
   /**
    * Asks whether a round is done, and which indexes an order still finds unclean.
    *
-   * @param heedsPassWait null if release 0.5.0 asks
+   * @param heedsPassWait always true. Without it, a node of 0.6.0 takes the asker for one of 0.5.0
    */
-  record Question(long round, Order order, @Nullable Boolean heedsPassWait) {
+  record Question(long round, Order order, boolean heedsPassWait) {
     Question(long round, Order order) {
       this(round, order, true);
     }
@@ -141,7 +138,7 @@ public final class Purger {
             HURRY,
             (_, question) -> {
               hurriedUntilNanos = loop.nanoTime() + HURRY_LASTS.toNanos();
-              return reportToOperator(decode(question, Question.class)).thenApply(Purger::encode);
+              return report(decode(question, Question.class)).thenApply(Purger::encode);
             });
     env.rpc()
         .serve(
@@ -174,25 +171,6 @@ public final class Purger {
       Rpc rpc, Rpc.Method<BytesValue, BytesValue> how, NodeId node, Question question) {
     return rpc.call(node, how, encode(question), REPORT_TIMEOUT)
         .thenApply(reply -> decode(reply, Report.class));
-  }
-
-  /** A gateway of 0.5.0 does not know that a round may wait for a pass. */
-  private CompletableFuture<Report> reportToOperator(Question question) {
-    if (question.heedsPassWait() != null) {
-      return report(question);
-    }
-    return PassWait.STORED
-        .read(control.metadata())
-        .thenApply(stored -> stored.orElse(PassWait.NONE))
-        .thenComposeAsync(
-            wait ->
-                wait.isOpen()
-                    ? completedFuture(
-                        new Report("waits for a pass over all rows", List.of(), null, null))
-                    : report(
-                        new Question(
-                            Math.max(question.round(), wait.completing()), question.order())),
-            loop);
   }
 
   /** It goes by the replicas that the node has now, since one may have come after the work. */

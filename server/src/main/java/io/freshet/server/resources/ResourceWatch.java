@@ -170,11 +170,9 @@ public final class ResourceWatch implements AutoCloseable {
                 disk.next(
                     Level.ofDisk(free - reserved, dataBytes + reserved),
                     Level.ofDisk((long) ((free - reserved) / MARGIN), dataBytes + reserved)));
-        // A leader of 0.5.0 would stop its shard's edits for this one disk.
+
         diskRefuses =
-            environment.level().isSince06() && stopsEdits(free, diskRefuses)
-                ? Claim.CLAIM_EDITS
-                : disk.refused(Claim.CLAIM_ITEMS);
+            stopsEdits(free, diskRefuses) ? Claim.CLAIM_EDITS : disk.refused(Claim.CLAIM_ITEMS);
         RoomReport whole =
             now.report(memory)
                 .setDiskRefuses(diskRefuses)

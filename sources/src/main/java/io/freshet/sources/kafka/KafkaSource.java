@@ -19,7 +19,6 @@ import io.freshet.sources.kafka.proof.FirstRead;
 import io.freshet.sources.kafka.read.PartitionErrands;
 import io.freshet.sources.kafka.read.TopicReader;
 import io.freshet.sources.kafka.rows.FirstReadings;
-import io.freshet.sources.kafka.rows.ImagesBefore06;
 import io.freshet.sources.kafka.rows.LetterReader;
 import io.freshet.sources.kafka.rows.OldItemsRows;
 import io.freshet.sources.kafka.rows.OldSpellings;
@@ -153,8 +152,7 @@ public final class KafkaSource implements Source {
   @Override
   public Context viewOf(Context cluster, Activity activity) {
     Context view = rowsIn(cluster, activity);
-    Context ofEvents = source.isDebezium ? ImagesBefore06.over(view) : view;
-    return source.comparisons == null ? ofEvents : source.lateEvents.guarding(ofEvents);
+    return source.comparisons == null ? view : source.lateEvents.guarding(view);
   }
 
   private Context rowsIn(Context cluster, Activity activity) {

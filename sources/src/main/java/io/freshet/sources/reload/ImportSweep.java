@@ -60,9 +60,10 @@ public record ImportSweep(
     CompletableFuture.delayedExecutor(PATIENCE.toSeconds(), TimeUnit.SECONDS)
         .execute(Thread.currentThread()::interrupt);
     AtomicInteger standing = new AtomicInteger();
-    boolean isDated = precedesExport || !context.isSince06();
+
     // Another writer's value may be newer than an export that neither a fence nor a version dates.
-    boolean sparesOthers = scope == Sweep.Scope.GONE_AND_UNSURE && !isDated && version == null;
+    boolean sparesOthers =
+        scope == Sweep.Scope.GONE_AND_UNSURE && !precedesExport && version == null;
     ListMultimap<Evidence.Verdict, ItemId> judged = ArrayListMultimap.create();
     try {
       if (!context.hasShard(cursor.shard())) {
@@ -100,7 +101,7 @@ public record ImportSweep(
       if (precedesExport) {
         proveBelievedReads(context);
       }
-      int ended = isDated ? endGaps(context, open) : 0;
+      int ended = precedesExport ? endGaps(context, open) : 0;
       return new Page(swept, standing.get(), ended, open.size() - ended, Sweep.Tally.NONE);
     } catch (InterruptedException e) {
       throw new UnavailableException(
@@ -115,14 +116,8 @@ public record ImportSweep(
       @Override
       public Change stating(Change.Withdraw gone, Cell cell) {
         long datedAt = context.staging().sequenceOf(fence, ofShard) + 1;
-        return !context.isSince06()
-            ? gone
-            : new Change.Withdraw(
-                gone.id(),
-                gone.group(),
-                gone.examined(),
-                absentAt(cell),
-                precedesExport ? datedAt : 0);
+        return new Change.Withdraw(
+            gone.id(), gone.group(), gone.examined(), absentAt(cell), precedesExport ? datedAt : 0);
       }
 
       @Override

@@ -62,7 +62,7 @@ public final class HotQuestions {
 
   CompletableFuture<Lookup.Reply> ask(int group, Lookup.Question question) {
     Rpc rpc = environment.rpc();
-    NodeId resolver = environment.level().isSince06() ? resolvers.of(group, question.id()) : null;
+    NodeId resolver = resolvers.of(group, question.id());
     return (resolver == null || resolver.equals(rpc.self()))
         ? askHere(group, question)
         : rpc.call(resolver, ASK, encode(group, question), HotItems.LONGEST_WAIT)

@@ -224,7 +224,7 @@ public final class Lookup implements Payer, Running {
 
       @Override
       public Origin bulkOrigin(String name) {
-        return context.fetchingInBulk(name);
+        return Origin.fetchedInBulk(name);
       }
     };
   }

@@ -103,7 +103,7 @@ public final class LookupReload implements AutoCloseable {
       Origin origin =
           (canHide && group.serveStale())
               ? asking.live
-              : context.fetchingInBulk(asking.live.source());
+              : Origin.fetchedInBulk(asking.live.source());
       for (int shard = 0; context.hasShard(shard); shard++) {
         long begun = context.staging().sequenceOf(reload.fence(), shard);
         context.scan(

@@ -54,9 +54,7 @@ final class Delivery {
           && (!event.leavesOutValues() || event.canBeReadAgain())) {
         GroupSpec group = context.configuration().group(change.group());
         List<Change.Versioned> debt =
-            group != null && context.mayRemoveFromOwedList(group)
-                ? change.asDebt()
-                : List.of(change.asAnnouncement());
+            group != null ? change.asDebt() : List.of(change.asAnnouncement());
         debt.forEach(
             owing -> (liftsUnstated(result) ? withHolds : withheld).add(event.placed(owing)));
       }

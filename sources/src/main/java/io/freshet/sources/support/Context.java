@@ -152,7 +152,7 @@ public record Context(
         clock);
   }
 
-  /** Whether the formats and defaults of release 0.6.0 are in force. */
+  /** Whether the defaults of release 0.6.0 are in force. Its formats always are. */
   public boolean isSince06() {
     return level.getAsInt() >= Release.LEVEL_06;
   }
@@ -160,16 +160,6 @@ public record Context(
   /** Whether the formats and defaults of release 0.7.0 are in force. */
   public boolean isSince07() {
     return level.getAsInt() >= Release.LEVEL_07;
-  }
-
-  /** The origin of what a lookup says in bulk work. Release 0.5.0 would let it lose its ties. */
-  public Origin fetchingInBulk(String job) {
-    return isSince06() ? Origin.fetchedInBulk(job) : Origin.live(job);
-  }
-
-  /** Release 0.5.0 would serve an item whose owed list has lost the child that leads to a ban. */
-  public boolean mayRemoveFromOwedList(GroupSpec group) {
-    return isSince06() || !configuration.leadsToAVerdict(group);
   }
 
   public int shards() {

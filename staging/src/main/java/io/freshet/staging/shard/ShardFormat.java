@@ -27,8 +27,7 @@ public final class ShardFormat {
   /** The store of an earlier one holds all its large values plain. */
   static final int FIRST_WITH_PACKED_VALUES = 7;
 
-  private static final ByLevel<Integer> WRITTEN =
-      ByLevel.of(7).from(Release.LEVEL_06, 8).from(Release.LEVEL_07, VERSION);
+  private static final ByLevel<Integer> WRITTEN = ByLevel.of(8).from(Release.LEVEL_07, VERSION);
 
   static final byte[] STATE_KEY = {'s'};
 

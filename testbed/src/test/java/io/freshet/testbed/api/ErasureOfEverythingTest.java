@@ -20,14 +20,12 @@ import io.freshet.testbed.faults.clients.ByteSearch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,7 +88,7 @@ class ErasureOfEverythingTest {
   }
 
   @Test
-  void whatIsConfirmedDuringAnUpgradeIsGoneAndTheRestGoesAtItsFinish() throws IOException {
+  void whatIsConfirmedDuringAnUpgradeIsGone() throws IOException {
     String earlier = System.getProperty("freshet.earlier");
     startAndUse(
         nodes().classPath(earlier == null ? OtherRelease.former(folder.resolve("old")) : earlier),
@@ -99,25 +97,16 @@ class ErasureOfEverythingTest {
     startMissing();
     deleteAndEraseAll("n1");
     deleteAndSplit("v4", 3);
-    List<String> refused = new ArrayList<>(List.of("v4", "v5", "v36", "v37", "v38", "v39", "n0"));
-    refused.stream().skip(1).forEach(use::delete);
-    eraseThoseThatNeedNoFinish(refused);
+    String[] deleted = {"v4", "v5", "v36", "v37", "v38", "v39", "n0"};
+    Stream.of(deleted).skip(1).forEach(use::delete);
+    erase(deleted);
 
-    // The earlier release's pass leaves the removed groups' values, so it must not count.
     removeGroups();
-    use.delete("c0");
-    eventually(() -> assertThat(node.send("POST", "/v1/erasure", "").status()).isEqualTo(200));
-    Awaitility.await()
-        .during(Duration.ofSeconds(earlier == null ? 1 : 25))
-        .atMost(Duration.ofSeconds(60))
-        .untilAsserted(this::assertNoNodeConfirms);
+    deleteAndEraseAll("c0");
     IntStream.of(1, 2).parallel().forEach(cluster::stopOne);
     startMissing();
-    assertNoNodeConfirms();
 
     eventually(() -> assertThat(node.command("upgrade", "finish").err()).isEmpty());
-    refused.add("c0");
-    erase(refused.toArray(String[]::new));
     deleteAndEraseAll("v1", "v2", "c1");
     searchUnpacked(0, 1, 2);
   }
@@ -177,22 +166,6 @@ class ErasureOfEverythingTest {
             "config", "apply", Files.writeString(folder.resolve("next.yaml"), yaml), "--yes");
     eventually(() -> assertThat(node.get("/v1/config/change").body()).contains("settled"));
     return run;
-  }
-
-  /** Leaves the others in the list. */
-  private void eraseThoseThatNeedNoFinish(List<String> ids) {
-    List<String> taken =
-        ids.stream()
-            .filter(
-                id -> !node.send("POST", "/v1/erasure/" + id, "").body().contains("upgrade finish"))
-            .toList();
-    ids.removeAll(taken);
-    erase(taken.toArray(String[]::new));
-  }
-
-  private void assertNoNodeConfirms() {
-    assertThat(cluster.urls())
-        .noneMatch(url -> new Caller(url).get("/v1/erasure").body().contains("\"done\":true"));
   }
 
   private void erase(String... ids) {

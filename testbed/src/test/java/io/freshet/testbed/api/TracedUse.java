@@ -11,7 +11,6 @@ import com.google.common.util.concurrent.Futures;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.freshet.model.json.Json;
-import io.freshet.runtime.level.Release;
 import io.freshet.testbed.sources.KafkaBroker;
 import io.freshet.testbed.sources.PostgresServer;
 import java.io.IOException;
@@ -112,7 +111,7 @@ final class TracedUse implements AutoCloseable {
   private KafkaBroker kafka;
   private KafkaProducer<String, String> producer;
   private Caller node;
-  private boolean childrenHaveLives;
+
   private long version;
 
   TracedUse(Random random, boolean hasConnectors) throws IOException {
@@ -143,7 +142,7 @@ final class TracedUse implements AutoCloseable {
   /** The cluster must have all the earlier groups. Later calls go to the same node. */
   void useEverything(Caller through) {
     node = through;
-    childrenHaveLives = node.get("/v1/upgrade").json().get("level").asInt() >= Release.LEVEL_06;
+
     for (int n = 0; n < 2; n++) {
       write(put("n" + n, "network", ++version, "{'name':'" + text("n" + n, "name") + "'}"));
     }
@@ -190,7 +189,7 @@ final class TracedUse implements AutoCloseable {
         int key = random.nextInt(3);
         String child = "'children':{'%d':{'name':'%s'}}".formatted(key, word(id, "part" + key));
         String line = line(id, "parts", child);
-        write(childrenHaveLives ? line : line.replaceFirst(",'life':\\d+", ""));
+        write(line);
       }
       case PATCH ->
           write(

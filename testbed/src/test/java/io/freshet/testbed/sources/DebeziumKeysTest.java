@@ -137,19 +137,6 @@ class DebeziumKeysTest extends KafkaFixture {
   }
 
   @Test
-  void deleteNeedsNoHoldBeforeAnUpgradeIsFinished() {
-    rig = new Rig(yaml(OWNER + ", reuses_ids: false"), folder);
-    rig.level = Release.LEVEL_06 - 1;
-    rig.start();
-    post(event(0, "c", "{'id':'a'}", "'id':'a','title':'old'"));
-    tag("a");
-    post(event(0, "d", "{'id':'a'}", "'id':'a'"));
-
-    rig.expect("a", "catalog", "deleted");
-    assertThat(rig.applied).noneMatch(Change.Withhold.class::isInstance);
-  }
-
-  @Test
   void changedIdEndsTheOldItemWithoutAnOldRow() throws InterruptedException {
     start(BY_SLUG);
     post(event(0, "c", "{'pk':1}", "'slug':'a','title':'one'"));

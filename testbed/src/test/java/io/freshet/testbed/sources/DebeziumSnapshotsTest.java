@@ -13,7 +13,6 @@ import io.freshet.model.ItemId;
 import io.freshet.model.Life;
 import io.freshet.model.Version;
 import io.freshet.model.config.Configuration;
-import io.freshet.runtime.level.Release;
 import io.freshet.sources.Sources;
 import io.freshet.staging.Origin;
 import java.util.List;
@@ -191,25 +190,6 @@ class DebeziumSnapshotsTest extends KafkaFixture {
     changeAt(0, "c", "later", "", millis() + 5000);
     rig.expect("a", group, op.equals("d") ? "deleted" : "{'state':'taken_down'}");
     assertThat(served).noneMatch(shown -> shown.startsWith("a "));
-  }
-
-  @Test
-  void changeBehindASnapshotNeedsNoHoldBeforeAnUpgradeIsFinished() throws Exception {
-    rig = new Rig(yaml(owner), folder);
-    rig.level = Release.LEVEL_06 - 1;
-    rig.start();
-    snapshot("b", "c");
-    settle();
-    snapshot("a", "b", "c");
-    settle();
-    connect.commit("{'ts_usec':" + millis() * 1000 + "}");
-    changeAt(0, "d", "a", "", millis() + 1);
-    rig.expectState("events", "snapshot", "changes that may be older");
-    connect.stopTask();
-    changeAt(0, "c", "later", "", millis() + 5000);
-
-    rig.expect("a", "catalog", "deleted");
-    assertThat(rig.applied).noneMatch(Change.Withhold.class::isInstance);
   }
 
   @Test

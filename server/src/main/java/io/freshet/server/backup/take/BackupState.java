@@ -129,7 +129,7 @@ public final class BackupState {
           .gaps()
           .forEach(value -> entries.add(new Entry(GAP, value.path("source").asString(), value)));
       FoldedFields.Recorded folded = FoldedFields.ever(backend.metadata());
-      if (!folded.fields().isEmpty() && backend.environment().level().isSince06()) {
+      if (!folded.fields().isEmpty()) {
         entries.add(new Entry(FOLDED, "", Bodies.MAPPER.valueToTree(folded)));
       }
       Task.await(Keys.export(backend.keyRing()))

@@ -27,7 +27,6 @@ import io.freshet.server.routes.Backend;
 import io.freshet.server.security.Keys;
 import io.freshet.server.security.Permission;
 import io.freshet.sources.Sources;
-import io.freshet.sources.registry.SchemaRegistry;
 import io.freshet.staging.Staging;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -159,11 +158,7 @@ public final class ConfigRoutes {
   }
 
   private CompletableFuture<Plan> admit(Plan plan, Configuration given) {
-    requireFinishIf(given.groups().stream().anyMatch(GroupSpec::isConverted), "version_unit");
-    requireFinishIf(
-        given.sources().values().stream()
-            .anyMatch(source -> source.path("schema_registry").has(SchemaRegistry.KEYS)),
-        "schema_registry.keys");
+
     Configuration present = backend.map().configuration();
     return Sources.admit(present, given)
         .thenCompose(_ ->
@@ -172,13 +167,6 @@ public final class ConfigRoutes {
                     .thenCompose(_ -> Sources.requireZones(present, plan.next()))
                 : CompletableFuture.<Void>completedFuture(null))
         .thenApply(_ -> plan);
-  }
-
-  private void requireFinishIf(boolean isUsed, String setting) {
-    if (isUsed && !backend.environment().level().isSince06()) {
-      throw new InvalidInputException(
-          "release 0.5.0 cannot read " + setting + ", so run `freshet upgrade finish` first");
-    }
   }
 
   private CompletableFuture<Plan> prepared(Call call, Plan plan) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.model.ItemId;
 import io.freshet.runtime.Futures;
-import io.freshet.runtime.UnavailableException;
 import io.freshet.server.erasure.Erasure;
 import io.freshet.server.http.ErrorCode;
 import io.freshet.server.http.Refusal;
@@ -47,9 +46,7 @@ public final class ErasureRoutes {
     if (failure == null) {
       return Reply.value(requireNonNull(begun));
     }
-    if (Futures.cause(failure) instanceof Erasure.NeedsUpgradeException early) {
-      return Refusal.replyTo(new UnavailableException(String.valueOf(early.getMessage())));
-    }
+
     return Refusal.replyTo(
         Futures.cause(failure) instanceof Erasure.NotDeletedException refused
             ? new Refusal(

@@ -47,12 +47,10 @@ public final class ModelSwitch {
 
   /** Lets the build of this switch end while items owe their values. */
   static CompletableFuture<Plan> allowIncomplete(Backend backend, Plan plan) {
-    return backend.environment().level().isSince06()
-        ? backend
-            .metadata()
-            .put(INCOMPLETE, Stored.encode(plan.target().index()))
-            .thenApply(_ -> plan)
-        : completedFuture(plan);
+    return backend
+        .metadata()
+        .put(INCOMPLETE, Stored.encode(plan.target().index()))
+        .thenApply(_ -> plan);
   }
 
   /** Whether the index that is being built is that of a switch. */
@@ -62,9 +60,9 @@ public final class ModelSwitch {
         && present.nextModels().stream().anyMatch(next -> target.servedGroup(next.id()) != null);
   }
 
-  /** Items may have been written during the build. Release 0.5.0 stores no leave to pass them. */
+  /** Items may have been written during the build. */
   private CompletableFuture<Boolean> mayEndBuild(Configuration present) {
-    if (!isUnderWay(present) || !backend.environment().level().isSince06()) {
+    if (!isUnderWay(present)) {
       return completedFuture(true);
     }
     long index = requireNonNull(present.building()).index();

@@ -127,11 +127,7 @@ public final class SearchRoutes {
     String next = result.next();
     return next == null
         ? result
-        : result.withNext(
-            markOfCursors()
-                + (seal == null || !backend.environment().level().isSince06()
-                    ? next
-                    : seal.seal(next)));
+        : result.withNext(markOfCursors() + (seal == null ? next : seal.seal(next)));
   }
 
   /** What this collection's cursors begin with. No cursor has a dot otherwise. */

@@ -111,7 +111,7 @@ public final class ReloadRoutes {
         .fence()
         .thenCompose(head -> {
           Fences.requireReached(head, reload.fence());
-          return scope != Sweep.Scope.NOTHING && backend.map().isSince06()
+          return scope != Sweep.Scope.NOTHING
               ? importsSince(reload, group)
               : completedFuture(List.<Job>of());
         })

@@ -56,7 +56,7 @@ record ReloadToken(Fence fence, long beganAtMillis, boolean precedesExport) {
   /** A mark counts from its export's fence, so that it keeps no row from a later export's sweep. */
   Change markOf(ClusterMap map, Configuration configuration, Change row) {
     Change.Seen mark = new Change.Seen(row.id(), row.group());
-    return precedesExport && map.isSince06()
+    return precedesExport
         ? new Change.Seen(row.id(), row.group(), sequenceFor(map, configuration, mark) + 1)
         : mark;
   }

@@ -146,7 +146,7 @@ final class NewItemGate implements AutoCloseable {
     Set<String> ofOthers = new HashSet<>();
     for (String name : hiding) {
       KafkaSettings other =
-          new KafkaSettings(name, blocks.get(name), context.configuration(), context::isSince06);
+          new KafkaSettings(name, blocks.get(name), context.configuration(), context::isSince07);
       Map<String, String> settings = new HashMap<>(TailProbe.SETTINGS);
       settings.put("group.id", other.groupId(context));
       long reader = Bookmark.readerOf(context.clusterId(), name);

@@ -48,7 +48,6 @@ import io.freshet.sources.support.Activity;
 import io.freshet.sources.support.Context;
 import io.freshet.sources.support.Errands;
 import io.freshet.sources.support.Hurry;
-import io.freshet.sources.support.Target;
 import io.freshet.sources.support.Task;
 import io.freshet.staging.Origin;
 import java.time.Duration;
@@ -487,12 +486,6 @@ public final class TopicReader {
               withheld.read(movedRows.overdue(outages.silenceUpTo(ends.readUpTo(consumer))))),
           topics);
     }
-    if (!withheld.mayHold() && !movedRows.isEmpty()) {
-      // Nothing would hide its item, so a delete is paired only with an insert that is read by now.
-      List<Target> deleted =
-          movedRows.waiting().stream().map(each -> requireNonNull(each.target())).toList();
-      stage(movedRows.release(withheld.read(deleted)), topics);
-    }
   }
 
   private List<Reading> overdueBehindSnapshot(boolean hasNewEvents, long readUpToNanos)
@@ -529,10 +522,9 @@ public final class TopicReader {
     List<Reading> halves =
         Stream.concat(movedRows.waiting().stream(), sharedKeys.waiting().stream()).toList();
     List<Reading> behind = behindSnapshot.waiting();
-    boolean mayHold = withheld.mayHold();
+
     List<Reading> due =
         behind.stream()
-            .filter(_ -> mayHold)
             .filter(each ->
                 behindSnapshot.isLate(each, now) || withheld.mayHide(each) || withheld.holds(each))
             .toList();
@@ -553,8 +545,7 @@ public final class TopicReader {
     }
     return due.size() == behind.size()
         && sharedKeys.waiting().isEmpty()
-        && secondRows.waiting().isEmpty()
-        && (mayHold || movedRows.firstOverflown().isEmpty());
+        && secondRows.waiting().isEmpty();
   }
 
   /** The sweeper takes a withheld change for staged, so it must know which of them end a row. */

@@ -54,14 +54,6 @@ final class WithheldRows {
     this.sink = sink;
   }
 
-  /**
-   * Release 0.5.0 would neither hide an item for such a hold nor lift it. So there is none until an
-   * upgrade is finished, and what waits until then is not in force.
-   */
-  boolean mayHold() {
-    return context.isSince06();
-  }
-
   /** The rows with all that the sink has taken. It adopts the holds that an earlier reader left. */
   Map<Target, Row> read(List<Target> targets) throws InterruptedException {
     if (targets.isEmpty()) {
@@ -124,7 +116,7 @@ final class WithheldRows {
   }
 
   private void hold(List<Reading> readings) throws InterruptedException {
-    if (readings.isEmpty() || !mayHold()) {
+    if (readings.isEmpty()) {
       return;
     }
     sink.flush();

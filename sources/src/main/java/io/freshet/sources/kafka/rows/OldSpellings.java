@@ -14,7 +14,6 @@ import io.freshet.sources.support.Stored;
 import io.freshet.sources.values.Takedowns;
 import io.freshet.staging.Origin;
 import io.freshet.staging.Staging;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +23,6 @@ import java.util.List;
  * once, and withholds each, with its item, until an event brings its row again.
  */
 public record OldSpellings(KafkaSettings source, Context context, Activity activity) {
-  private static final Duration LOOK_GAP = Duration.ofSeconds(1);
 
   public void withhold() throws InterruptedException {
     Stored<String> done =
@@ -43,10 +41,7 @@ public record OldSpellings(KafkaSettings source, Context context, Activity activ
         || rule.equals(done.get())) {
       return;
     }
-    // Release 0.5.0 hides an item for any hold on such a group, unless that is served stale.
-    while (source.group.serveStale() && !context.isSince06()) {
-      Thread.sleep(LOOK_GAP);
-    }
+
     context.scan(items -> {
       List<Change> holds = new ArrayList<>();
       for (Staging.Item item : items) {

@@ -153,7 +153,7 @@ public record ChildCheck(
     cells.forEach((id, cell) -> {
       Fields value = cell.valueOrEmpty(_ -> Fields.EMPTY);
       List<Child> staged = ChildList.read(value);
-      boolean isOutOfOrder = context.isSince06() && !ChildList.isInOrder(value);
+      boolean isOutOfOrder = !ChildList.isInOrder(value);
       List<Child> found = childrenIn(table).childrenOf(families.rows().get(id), Version.of(0));
       if (cell.owed() == null
           && (families.isTooMany() || isOutOfOrder || !byKey(staged).equals(byKey(found)))) {

@@ -183,9 +183,7 @@ record LoggedChildren(Session session, ChildHomes homes) {
       mustBeRead |= !fits;
       changes.addAll(fits ? List.of(some.settledUpTo(session.settled())) : removalsIn(some));
     }
-    if (mustBeRead && !session.context.mayRemoveFromOwedList(table.group())) {
-      changes.clear();
-    }
+
     if (truncation != null) {
       Version floor = session.epoch.versionOf(transaction, truncation.ordinal());
       changes.add(new Change.Children(item, group, floor, List.of(), Extent.ALL_FOUND, null));

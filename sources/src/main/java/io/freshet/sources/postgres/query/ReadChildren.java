@@ -122,16 +122,15 @@ public record ReadChildren(Context context, Activity activity, Origin origin, Ta
         floor != null && !debts.isEmpty()
             ? Task.await(context.staging().rows(List.copyOf(debts.keySet()), row -> row))
             : Map.of();
-    // The rules of release 0.5.0 keep a block whose values, and so whose key, a new mapping has
-    // changed.
-    Extent extent = key().isMissing() && !context.isSince06() ? Extent.ALL : Extent.ALL_FOUND;
+
     List<Change> answers = new ArrayList<>();
     debts.forEach((item, debt) -> {
       List<Child> children = childrenOf(rows.get(item), debt);
       if (floor != null) {
         children.addAll(deleted(requireNonNull(staged.get(item)), children, floor, debt));
       }
-      answers.add(new Change.Children(item, table.group().id(), debt, children, extent, null));
+      answers.add(
+          new Change.Children(item, table.group().id(), debt, children, Extent.ALL_FOUND, null));
     });
     return answers;
   }

@@ -2,7 +2,6 @@ package io.freshet.sources.postgres.slot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
@@ -312,12 +311,8 @@ public final class Slots {
     Epoch unborn = Epoch.unborn(number, origin, current());
     stored.update(old -> old != null && old.number() > number ? old : unborn);
     Long last = lastSlot(replication, unborn);
-    Long inherited = last == null ? null : inherit(replication, last, unborn);
-    if (last != null && inherited == null) {
-      openGaps(catalog.tables(), prefix + last);
-    }
-    boolean goesOn = inherited != null;
-    long slot = requireNonNullElse(inherited, number);
+    boolean goesOn = last != null;
+    long slot = last != null ? inherit(replication, last, unborn) : number;
     dropBefore(replication, slot);
     if (!goesOn) {
       activity.enter("starting", "creating a slot, which waits for the open transactions to end");
@@ -359,13 +354,11 @@ public final class Slots {
         : last;
   }
 
-  /** Gives the number of the slot that goes on from the last one; null if none can. */
-  private @Nullable Long inherit(Connection replication, long last, Epoch unborn)
-      throws SQLException {
+  /** Gives the number of the slot that goes on from the last one. */
+  private long inherit(Connection replication, long last, Epoch unborn) throws SQLException {
     release(replication, prefix + last);
     if (Database.column(replication, ROOM_FOR_A_SLOT).contains("f")) {
-      // Release 0.5.0 finds a slot by its epoch's number alone.
-      return isSince06.getAsBoolean() ? last : null;
+      return last;
     }
     Database.column(
         replication,
