@@ -21,7 +21,7 @@ public interface Workers {
     return work.get();
   }
 
-  /** The shared pool for queries, with threads for each core's quick searches and a costly one. */
+  /** The shared pool for queries. Each task gets a thread at once, so callers must limit them. */
   Executor queries();
 
   default DiskWaits diskWaits() {

@@ -9,12 +9,11 @@ import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,8 +30,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
   private final ExecutorService prompt = Executors.newCachedThreadPool(brisk(threads("prompt")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
-  private final ExecutorService queries =
-      queryPool((SampledDiskWaits.MOST_QUERIES_A_CORE + 1) * cores);
+  private final ExecutorService queries = queryPool();
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -132,19 +130,12 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   /**
-   * It wakes the thread that worked last, whose stack and arrays are still in the cache. Most of
-   * its threads are needed only while others wait for the disk.
+   * It wakes just the thread that worked last, whose stack and arrays are still in the cache. Its
+   * callers limit how many tasks run at once. A thread stays, so that it keeps its priority.
    */
-  private static ExecutorService queryPool(int threads) {
-    AtomicInteger made = new AtomicInteger();
-    ForkJoinPool.ForkJoinWorkerThreadFactory factory =
-        pool -> {
-          ForkJoinWorkerThread thread = new ForkJoinWorkerThread(null, pool, true) {};
-          thread.setName("freshet-query-" + made.incrementAndGet());
-          return thread;
-        };
-    return new ForkJoinPool(
-        threads, factory, null, true, 0, threads, 1, _ -> true, 1, TimeUnit.DAYS);
+  private static ExecutorService queryPool() {
+    return new ThreadPoolExecutor(
+        0, Integer.MAX_VALUE, 1, TimeUnit.DAYS, new SynchronousQueue<>(), threads("query"));
   }
 
   private static ThreadFactory threads(String kind) {
