@@ -164,7 +164,7 @@ final class SearchRun {
   /** Asks once more for the aggregations, if the buckets that came do not prove which are first. */
   private CompletableFuture<Gathered> withEnoughBuckets(Gathered first) {
     Optional<Search> second =
-        first.missing().isEmpty()
+        request.search().getAggregationsCount() > 0 && first.missing().isEmpty()
             ? SecondRound.after(request.search(), talliesOf(first))
             : Optional.empty();
     if (second.isEmpty()) {

@@ -174,7 +174,12 @@ final class Dispatcher {
   }
 
   private static void authorize(Route route, Grant grant) {
-    if (!route.permissions().isEmpty() && route.permissions().stream().noneMatch(grant::allows)) {
+    for (Permission enough : route.permissions()) {
+      if (grant.allows(enough)) {
+        return;
+      }
+    }
+    if (!route.permissions().isEmpty()) {
       String needed =
           route.permissions().stream().map(Permission::label).collect(Collectors.joining(" or "));
       throw new Refusal(

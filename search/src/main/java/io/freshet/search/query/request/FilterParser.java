@@ -129,8 +129,9 @@ final class FilterParser {
 
   private NamedField field(String name, Input condition, Input at) {
     boolean takesAnyType =
-        Stream.of("exists", "within", "box")
-            .anyMatch(key -> condition.json().findValue(key) != null);
+        condition.json().findValue("exists") != null
+            || condition.json().findValue("within") != null
+            || condition.json().findValue("box") != null;
     NamedField field =
         NamedField.indexed(configuration, name, takesAnyType ? TYPES : NamedField.COMPARABLE, at);
     if (groupsInSome != null) {
@@ -173,9 +174,22 @@ final class FilterParser {
         : oneOf(field, condition);
   }
 
+  private static boolean hasAny(Input condition, String... keys) {
+    for (String key : keys) {
+      if (condition.optional(key).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean moves(@Nullable Bound end) {
+    return end != null && Times.isRelative(end.value());
+  }
+
   private Filter operators(NamedField field, Input condition) {
     List<Filter> parts = new ArrayList<>();
-    if (Stream.of("gt", "gte", "lt", "lte").anyMatch(key -> condition.optional(key).isPresent())) {
+    if (hasAny(condition, "gt", "gte", "lt", "lte")) {
       parts.add(
           range(field, bound(condition, "gt", "gte"), bound(condition, "lt", "lte"), condition));
     }
@@ -191,8 +205,7 @@ final class FilterParser {
           Filter present = present(field, exists);
           parts.add(exists.flag() ? present : not(present, exists));
         });
-    if (Stream.of("prefix", "pattern", "regex", "like")
-        .anyMatch(key -> condition.optional(key).isPresent())) {
+    if (hasAny(condition, "prefix", "pattern", "regex", "like")) {
       field.requireType(EnumSet.of(FieldType.KEYWORD), condition);
       KeywordPattern.Builder pattern =
           KeywordPattern.newBuilder()
@@ -351,9 +364,7 @@ final class FilterParser {
     NumberRange.Builder range =
         NumberRange.newBuilder()
             .setField(field.id())
-            .setMoves(
-                Stream.of(lower, upper)
-                    .anyMatch(end -> end != null && Times.isRelative(end.value())))
+            .setMoves(moves(lower) || moves(upper))
             .setMin(above ? min + 1 : min)
             .setMax(below ? max - 1 : max);
     return counted(Filter.newBuilder().setNumbers(range), at);

@@ -394,7 +394,7 @@ final class TypedText {
 
   Clause.Builder stemmed(List<Token> tokens, Predicate<Token> which) {
     Clause.Builder clause = plain(tokens);
-    if (tokens.stream().anyMatch(which)) {
+    if (!languages.isEmpty() && tokens.stream().anyMatch(which)) {
       for (String language : languages) {
         clause.addAllStemmed(stems(tokens, which, language));
       }

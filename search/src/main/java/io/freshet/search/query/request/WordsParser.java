@@ -207,7 +207,8 @@ final class WordsParser {
     if (roomForSynonyms < 0) {
       throw q.refuse("the words may have at most " + Limits.SYNONYMS + " synonyms in all");
     }
-    if (clauses.keySet().stream().filter(at -> at.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
+    if (clauses.size() > Limits.LOOSE_WORDS
+        && clauses.keySet().stream().filter(at -> at.getTypos() > 0).count() > Limits.LOOSE_WORDS) {
       throw q.refuse("typos can be forgiven in at most " + Limits.LOOSE_WORDS + " words");
     }
     if (clauses.isEmpty() && !new NormalText(q.text()).text().isBlank()) {

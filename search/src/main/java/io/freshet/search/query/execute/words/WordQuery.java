@@ -233,7 +233,12 @@ public final class WordQuery {
   }
 
   private static boolean hasLoose(List<Form> clause) {
-    return clause.stream().anyMatch(form -> form.loose != null);
+    for (Form form : clause) {
+      if (form.loose != null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static float next(Iterator<Float> rarities) {
