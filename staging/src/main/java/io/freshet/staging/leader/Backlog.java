@@ -164,6 +164,11 @@ final class Backlog {
     silentTicks = 0;
   }
 
+  /** A closed load's or a restore's stages pause in turn, and a deep queue keeps the others busy. */
+  void noteFirstLoad(boolean is) {
+    window(Flow.BULK).noteUnsearched(is);
+  }
+
   void tick() {
     silentTicks = unreleased.isEmpty() ? 0 : silentTicks + 1;
   }

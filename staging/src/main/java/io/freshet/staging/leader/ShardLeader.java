@@ -220,12 +220,14 @@ public final class ShardLeader {
     isFilling = fills;
   }
 
+  private boolean isInAFirstLoad() {
+    Configuration current = configuration();
+    return current != null && current.restoring().isFirstLoad();
+  }
+
   /** A new assembler names none at first, which must not make the builder fetch the store. */
   private void spareTheBuilder(String address) {
-    Configuration current = configuration();
-    if (current == null
-        || !current.restoring().isFirstLoad()
-        || load.seemsOver(env.loop().nanoTime())) {
+    if (!isInAFirstLoad() || load.seemsOver(env.loop().nanoTime())) {
       replica.leaveOut(null);
     } else if (!address.isEmpty()) {
       replica.leaveOut(new NodeId(address));
@@ -270,6 +272,7 @@ public final class ShardLeader {
     admission.expire(now);
     recentAnswers.forgetOld();
     cutProofs.tick();
+    backlog.noteFirstLoad(isInAFirstLoad());
     backlog.tick();
     bulkRate.adjust(crowding.of(number), backlog.targets().isBesideLive(now), now);
     links.step();

@@ -38,6 +38,7 @@ final class Window {
   private long graceLeft = GRACE;
   private long shownAtNanos;
   private boolean isInAnOutage;
+  private boolean isUnsearched;
 
   Window(Flow flow, Limits limits, long nowNanos) {
     isPaced = flow.isPaced();
@@ -111,6 +112,11 @@ final class Window {
     isInAnOutage = is;
   }
 
+  /** While nobody searches, a late round harms nobody, so a dear kind may earn as any other. */
+  void noteUnsearched(boolean is) {
+    isUnsearched = is;
+  }
+
   /** Forgets what was shown more than a target ago. */
   void age(long targetNanos, long nowNanos) {
     double kept = Math.max(0, 1 - (double) (nowNanos - shownAtNanos) / (double) targetNanos);
@@ -146,6 +152,6 @@ final class Window {
 
   private long shownOf(int kind) {
     long units = shown.getOrDefault(kind, 0.0).longValue();
-    return dearKinds.contains(kind) ? Math.min(units, mostOfADearKind) : units;
+    return dearKinds.contains(kind) && !isUnsearched ? Math.min(units, mostOfADearKind) : units;
   }
 }

@@ -21,6 +21,7 @@ class BacklogTest {
   private final Backlog backlog = new Backlog(LIMITS, 0);
   private long nowNanos;
   private long head;
+  private Set<Integer> dearKinds = Set.of();
 
   @ParameterizedTest
   @ValueSource(ints = {2, 5, 20})
@@ -44,6 +45,16 @@ class BacklogTest {
   void windowEndsAtWhatTheHeapHolds() {
     load(30, 1);
     assertThat(fillWindow(REQUEST)).isEqualTo(LIMITS.most());
+  }
+
+  @Test
+  void textQueuesAsDeepAsOtherRowsOnlyInAFirstLoad() {
+    dearKinds = Set.of(0);
+    backlog.noteFirstLoad(true);
+    assertThat(load(30, 20)).isBetween(Duration.ofMillis(1100), Duration.ofMillis(1300));
+
+    backlog.noteFirstLoad(false);
+    assertThat(fillWindow(REQUEST)).isLessThan(3L * LIMITS.dear());
   }
 
   @Test
@@ -140,10 +151,10 @@ class BacklogTest {
     backlog.applied(head, applying, 0);
   }
 
-  private static IndexWork work(int count) {
+  private IndexWork work(int count) {
     Multiset<Integer> units = HashMultiset.create();
     units.add(0, count);
-    return new IndexWork(units, Set.of());
+    return new IndexWork(units, dearKinds);
   }
 
   private void release(Duration after) {
