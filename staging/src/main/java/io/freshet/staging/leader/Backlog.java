@@ -164,7 +164,9 @@ final class Backlog {
     silentTicks = 0;
   }
 
-  /** A closed load's or a restore's stages pause in turn, and a deep queue keeps the others busy. */
+  /**
+   * A closed load's or a restore's stages pause in turn, and a deep queue keeps the others busy.
+   */
   void noteFirstLoad(boolean is) {
     window(Flow.BULK).noteUnsearched(is);
   }

@@ -296,8 +296,10 @@ final class Cluster {
           own.environment().disk(), new IndexWatch(machine, /* isChecked= */ false));
     }
     own.view().watch(map -> view.saw(machine.id(), map));
-    return StoreIndex.factory(
-        own.environment().disk(), view.new IndexWatch(machine, /* isChecked= */ true));
+    return indexKind.apply(
+        StoreIndex.factory(
+            own.environment().disk(), view.new IndexWatch(machine, /* isChecked= */ true)),
+        own.environment());
   }
 
   /** Shows the watcher each map as a node learns it. */

@@ -74,12 +74,17 @@ final class Simulation {
   }
 
   Report run() {
+    return run(trial.scenario()::play);
+  }
+
+  /** With the scenario's cluster and the usual checks, but another script. */
+  Report run(Consumer<Simulation> script) {
     Violation violation = null;
     try {
       referee.tell("starting " + cluster.shape());
       // Only the flooded index of default is made slow.
       boolean aimsBeside = trial.seed() % 2 == 0 && trial.scenario() != Scenario.FLOOD;
-      trial.scenario().play(beside != null && aimsBeside ? beside : this);
+      script.accept(beside != null && aimsBeside ? beside : this);
       if (beside != null) {
         passing.stop();
         heal();

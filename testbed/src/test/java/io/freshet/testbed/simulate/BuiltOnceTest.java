@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.assembly.wire.BuildQuestion;
+import io.freshet.control.Admin;
 import io.freshet.model.config.Restoring;
+import io.freshet.runtime.level.Release;
 import io.freshet.simulation.SimulatedNode;
 import io.freshet.staging.Origin;
 import io.freshet.staging.ShardBackups;
@@ -175,28 +177,60 @@ class BuiltOnceTest extends SimulatedLoad {
   @ParameterizedTest
   @EnumSource
   void largeChildIsBuiltOnceAndServesOnAllCopies(Mishap mishap) {
+    beginALargeSplit(() -> {});
+    strike(mishap, followers().getFirst());
+    awaitTheChild();
+    if (mishap == Mishap.NONE) {
+      assertThat(installs.sum()).isEqualTo(2);
+    }
+    endTheLoad();
+  }
+
+  /** A replica of 0.6.0 cannot collect files, and any node may still go back to that release. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childIsBuiltOnceOnlyFromTheEndOfAnUpgrade(boolean isFinished) {
+    SimulatedNode last = cluster.machines().getLast();
+    cluster.machines().forEach(machine -> machine.setRelease(Release.THIS));
+    last.setRelease(new Release("0.6.0", Release.FIRST_LEVEL, Release.LEVEL_06));
+    beginALargeSplit(() -> {
+      last.setRelease(Release.THIS);
+      last.crash();
+      simulation.heal();
+    });
+    if (isFinished) {
+      simulation.operator.request(Admin::finishUpgrade);
+    }
+    awaitTheChild();
+
+    assertThat(requireNonNull(cluster.map()).isSince07()).isEqualTo(isFinished);
+    assertThat(installs.sum()).isEqualTo(isFinished ? 2 : 0);
+    endTheLoad();
+  }
+
+  /** Returns while the child is being filled. Starts from files count from the split on. */
+  private void beginALargeSplit(Runnable afterTheLoad) {
     bytesARecord = 1 << 20;
     beginTheLoad();
     simulation.await(() -> Optional.of("few items").filter(_ -> loaded < 12_000));
     loads = false;
+    afterTheLoad.run();
     world.runFor(Duration.ofSeconds(5));
     long indexedBefore = records.sum();
-    int filesBefore = installs.intValue();
+    installs.reset();
     cluster.machines().forEach(machine -> cluster.slowIndexDown(machine, Duration.ofMillis(300)));
     askForShards(2);
     simulation.await(
         () -> Optional.of("the child is empty").filter(_ -> records.sum() < indexedBefore + 3000));
-    strike(mishap, followers().getFirst());
+  }
+
+  private void awaitTheChild() {
     world.runFor(Duration.ofSeconds(30));
     cluster.machines().forEach(machine -> cluster.slowIndexDown(machine, Duration.ZERO));
     simulation.heal();
     simulation.await(() ->
         Optional.of("one shard")
             .filter(_ -> cluster.map() == null || cluster.map().shards().size() < 2));
-    if (mishap == Mishap.NONE) {
-      assertThat(installs.intValue() - filesBefore).isEqualTo(2);
-    }
-    endTheLoad();
   }
 
   @ParameterizedTest
