@@ -3,6 +3,8 @@ package io.freshet.server.http;
 import io.freshet.runtime.Pauses;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -36,7 +38,6 @@ final class Connections {
   private final Runnable onCrowd;
   private final SequencedMap<HttpConnection, Open> leastRecentFirst = new LinkedHashMap<>();
   private long bytes;
-  private boolean paced;
 
   private static final class Open {
     final HeadDecoder decoder;
@@ -113,25 +114,25 @@ final class Connections {
     }
   }
 
+  /** The handler of the port's listening socket. */
+  ChannelHandler atThePort(boolean hasTls, LoopChoice loops) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel port) {
+        int perTurn = hasTls ? HANDSHAKES_A_TURN : ACCEPTS_A_TURN;
+        port.pipeline()
+            .addLast(
+                new NewConnections(perTurn, limit, Connections::hasOpened, onCrowd, loops::prepare),
+                new Dater());
+      }
+    };
+  }
+
   synchronized int count() {
     return leastRecentFirst.size();
   }
 
   synchronized void opened(HttpConnection connection) {
-    if (!paced) {
-      paced = true;
-      // Vert.x shows its listening socket only as a connection's parent.
-      channelOf(connection)
-          .parent()
-          .pipeline()
-          .addFirst(
-              new NewConnections(
-                  connection.isSsl() ? HANDSHAKES_A_TURN : ACCEPTS_A_TURN,
-                  limit,
-                  Connections::hasOpened,
-                  onCrowd),
-              new Dater());
-    }
     channelOf(connection).attr(OPENED_AT).set(System.nanoTime());
     connection.closeHandler(_ -> closed(connection));
     HeadDecoder decoder = new HeadDecoder(weight -> weigh(connection, weight));

@@ -6,6 +6,7 @@ import io.freshet.runtime.memory.HeapShare;
 import io.freshet.runtime.memory.MemoryBudget;
 import io.freshet.server.security.NodeCredentials;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's HTTP port, with one event loop for every four cores. */
+/** A node's HTTP port, with one event loop for every four cores, and as many for crowds. */
 public final class HttpListener implements AutoCloseable {
   public static final int MAX_CONNECTIONS = 10_000;
 
@@ -40,6 +41,7 @@ public final class HttpListener implements AutoCloseable {
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final Connections connections;
   private volatile @Nullable ThreadPriority priority;
+  private volatile boolean hasTls;
 
   public HttpListener(List<Route> routes, Door door, MemoryBudget budget, MeterRegistry meters) {
     dispatcher = new Dispatcher(routes, door, budget, meters);
@@ -49,18 +51,17 @@ public final class HttpListener implements AutoCloseable {
     meters.gauge("freshet.http.connections", connections, Connections::count);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
     vertx =
-        Vertx.vertx(
+        Vertx.builder().withTransport(new PortTransport(this::prepare)).with(
             new VertxOptions()
-                .setEventLoopPoolSize(eventLoops)
+                .setEventLoopPoolSize(2 * eventLoops)
                 .setWorkerPoolSize(1)
                 .setInternalBlockingPoolSize(1)
-                .setPreferNativeTransport(true)
                 .setMaxEventLoopExecuteTime(Duration.ofSeconds(10).toNanos())
                 .setBlockedThreadCheckInterval(Duration.ofSeconds(10).toMillis())
                 .setFileSystemOptions(
                     new FileSystemOptions()
                         .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+                        .setFileCachingEnabled(false))).build();
   }
 
   /** Puts its threads ahead of the node's searches and indexing, where the system allows it. */
@@ -71,9 +72,10 @@ public final class HttpListener implements AutoCloseable {
 
   /** Returns once the port is open. With credentials it speaks only TLS. */
   public void listen(InetSocketAddress address, @Nullable NodeCredentials credentials) {
+    hasTls = credentials != null;
     HttpServerOptions options = options(address, credentials);
     try {
-      for (int i = 0; i < eventLoops; i++) {
+      for (int i = 0; i < 2 * eventLoops; i++) {
         vertx.deployVerticle(_ -> listenOnThisEventLoop(options)).await();
       }
     } catch (Exception e) {
@@ -92,6 +94,11 @@ public final class HttpListener implements AutoCloseable {
   public void close() {
     Future.join(servers.stream().map(server -> server.shutdown(STOP_TIME)).toList()).await();
     vertx.close().await();
+  }
+
+  private void prepare(ServerBootstrap port) {
+    port.handler(
+        connections.atThePort(hasTls, new LoopChoice(port.config().childGroup(), eventLoops)));
   }
 
   private Future<HttpServer> listenOnThisEventLoop(HttpServerOptions options) {

@@ -18,7 +18,10 @@ import java.util.function.Predicate;
  *
  * <p>The others wait here and not in the kernel, which would serve them in order. The clients'
  * hosts take turns, and each one's newest goes first. So a crowd holds up neither another host nor
- * a connection that comes after it. Only the listening socket's event loop calls.
+ * a connection that comes after it.
+ *
+ * <p>Those that come faster than usual clients open them are a crowd's, and are handed on as such.
+ * Only the listening socket's event loop calls.
  */
 final class NewConnections extends ChannelInboundHandlerAdapter {
   /** A slow client would else let them gather, and end them all in one turn. */
@@ -37,19 +40,40 @@ final class NewConnections extends ChannelInboundHandlerAdapter {
   /** So many that wait are a flood's. */
   private static final int CROWD = 1000;
 
+  /** So many may come at once, and one more after each gap, before they count as a crowd. */
+  private static final int USUAL_BURST = 512;
+
+  private static final long USUAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Hears of each connection just before it is handed on. */
+  interface Sorter {
+    void prepare(boolean forACrowd);
+  }
+
+  /**
+   * @param number counts the port's connections, from 1
+   */
+  private record Arrival(Channel connection, long number) {}
+
   private record Handshake(Channel connection, long beganNanos) {}
 
   private final Predicate<Channel> hasOpened;
   private final Deque<Handshake> handshakes = new ArrayDeque<>();
   private final int perTurn;
   private final int mostWaiting;
-  private final SequencedMap<Object, Deque<Channel>> byHost = new LinkedHashMap<>();
+  private final SequencedMap<Object, Deque<Arrival>> byHost = new LinkedHashMap<>();
   private final Runnable onCrowd;
+  private final Sorter sorter;
+  private long arrivals;
+  private long lastOfACrowd;
+  private long arrivedAtNanos;
+  private long allowanceNanos = USUAL_BURST * USUAL_GAP_NANOS;
   private int waiting;
   private long turnEndedAtNanos;
   private int leftInTurn;
 
-  NewConnections(int perTurn, int mostWaiting, Predicate<Channel> hasOpened, Runnable onCrowd) {
+  NewConnections(int perTurn, int mostWaiting, Predicate<Channel> hasOpened, Runnable onCrowd, Sorter sorter) {
+    this.sorter = sorter;
     this.onCrowd = onCrowd;
     this.hasOpened = hasOpened;
     this.perTurn = perTurn;
@@ -65,16 +89,29 @@ final class NewConnections extends ChannelInboundHandlerAdapter {
     if (waiting == mostWaiting) {
       dropOldestOf(byHost.containsKey(host) ? host : byHost.firstEntry().getKey());
     }
-    byHost.computeIfAbsent(host, _ -> new ArrayDeque<>()).push(connection);
+    byHost.computeIfAbsent(host, _ -> new ArrayDeque<>()).push(new Arrival(connection, ++arrivals));
+    countArrival(context.executor().ticker().nanoTime());
     waiting++;
     handOn(context);
+  }
+
+  /** A crowd includes all that still wait when it is noticed. */
+  private void countArrival(long now) {
+    long earned = arrivals == 1 ? 0 : now - arrivedAtNanos;
+    arrivedAtNanos = now;
+    allowanceNanos = Math.min(USUAL_BURST * USUAL_GAP_NANOS, allowanceNanos + earned);
+    if (allowanceNanos >= USUAL_GAP_NANOS) {
+      allowanceNanos -= USUAL_GAP_NANOS;
+    } else {
+      lastOfACrowd = arrivals;
+    }
   }
 
   private void dropOldestOf(Object host) {
     byHost.computeIfPresent(
         host,
         (_, line) -> {
-          line.removeLast().unsafe().closeForcibly();
+          line.removeLast().connection().unsafe().closeForcibly();
           return line.isEmpty() ? null : line;
         });
     waiting--;
@@ -82,12 +119,14 @@ final class NewConnections extends ChannelInboundHandlerAdapter {
 
   private void handOn(ChannelHandlerContext context) {
     while (leftInTurn > 0 && waiting > 0) {
-      Map.Entry<Object, Deque<Channel>> host = byHost.pollFirstEntry();
-      Channel connection = host.getValue().pop();
+      Map.Entry<Object, Deque<Arrival>> host = byHost.pollFirstEntry();
+      Arrival next = host.getValue().pop();
+      Channel connection = next.connection();
       waiting--;
       if (!host.getValue().isEmpty()) {
         byHost.putLast(host.getKey(), host.getValue());
       }
+      sorter.prepare(next.number() <= lastOfACrowd);
       context.fireChannelRead(connection);
       handshakes.add(new Handshake(connection, context.executor().ticker().nanoTime()));
       if (connection.isOpen() && --leftInTurn == 0) {

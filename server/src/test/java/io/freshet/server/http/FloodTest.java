@@ -19,8 +19,9 @@ class FloodTest {
   private final List<EmbeddedChannel> handedOn = new ArrayList<>();
   private boolean handshakesEnd = true;
   private int crowds;
+  private final List<Boolean> ofACrowd = new ArrayList<>();
   private final EmbeddedChannel listener =
-      new EmbeddedChannel(new NewConnections(16, 5000, _ -> handshakesEnd, () -> crowds++));
+      new EmbeddedChannel(new NewConnections(16, 5000, _ -> handshakesEnd, () -> crowds++, ofACrowd::add));
 
   @Test
   void aCrowdHoldsUpNeitherAnotherHostNorALaterConnection() {
@@ -32,6 +33,32 @@ class FloodTest {
 
     assertThat(afterATurnOf(1)).hasSize(16).contains(other, later);
     assertThat(crowds).isOne();
+  }
+
+  @Test
+  void allThatWaitWithACrowdAreHandedOnAsItsOwnButNoneThatComesLater() {
+    connect("10.0.0.1", 1000);
+    takeHandedOn();
+    assertThat(ofACrowd).hasSize(16).containsOnly(false);
+
+    afterATurnOf(1000);
+    connect("10.0.0.1", 1);
+    ofACrowd.clear();
+    while (handedOn.size() < 1001) {
+      afterATurnOf(1000);
+    }
+    assertThat(ofACrowd.getFirst()).isFalse();
+    assertThat(ofACrowd.subList(1, ofACrowd.size())).containsOnly(true);
+  }
+
+  @Test
+  void theConnectionsOfAFewHundredClientsAreNoCrowd() {
+    connect("10.0.0.1", 500);
+    takeHandedOn();
+    while (handedOn.size() < 500) {
+      afterATurnOf(1);
+    }
+    assertThat(ofACrowd).containsOnly(false);
   }
 
   @Test
