@@ -24,6 +24,11 @@ public interface Workers {
   /** The shared pool for queries. Each task gets a thread at once, so callers must limit them. */
   Executor queries();
 
+  /** For a flood of costly queries. Its threads give way to those of {@link #queries}. */
+  default Executor floodingQueries() {
+    return queries();
+  }
+
   default DiskWaits diskWaits() {
     return DiskWaits.NONE;
   }

@@ -28,7 +28,8 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final CpuShare cpuShare = new CpuShare();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
-  private final ExecutorService prompt = Executors.newCachedThreadPool(brisk(threads("prompt")));
+  private final ExecutorService prompt = Executors.newCachedThreadPool(with(ThreadPriority.BRISK, threads("prompt")));
+  private final ExecutorService flooding = Executors.newCachedThreadPool(with(ThreadPriority.valueOf(System.getProperty("heavy", "MODEST")), threads("flood")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
   private final ExecutorService queries = queryPool();
 
@@ -67,6 +68,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public Executor floodingQueries() {
+    return guarded("queries", flooding);
+  }
+
+  @Override
   public DiskWaits diskWaits() {
     return diskWaits;
   }
@@ -99,6 +105,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     MoreExecutors.shutdownAndAwaitTermination(queries, CLOSE_WAIT);
+    MoreExecutors.shutdownAndAwaitTermination(flooding, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(prompt, CLOSE_WAIT);
     MoreExecutors.shutdownAndAwaitTermination(blocking, CLOSE_WAIT);
   }
@@ -121,10 +128,10 @@ final class ThreadWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private static ThreadFactory brisk(ThreadFactory threads) {
+  private static ThreadFactory with(ThreadPriority priority, ThreadFactory threads) {
     return work ->
         threads.newThread(() -> {
-          var _ = ThreadPriority.BRISK.take();
+          var _ = priority.take();
           work.run();
         });
   }

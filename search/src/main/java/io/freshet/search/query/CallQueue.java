@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call that takes far longer than expected gives its turn up and takes one of half as many
  * turns for costly calls, so it never holds up quick ones. If none is free it starts again later.
+ *
+ * <p>While heavy searches wait in line, they run on threads that give way to the others.
  */
 final class CallQueue {
   static final Duration COSTLY_AFTER = Duration.ofMillis(50);
@@ -73,6 +75,7 @@ final class CallQueue {
 
   private final LongSupplier nanoClock;
   private final Executor threads;
+  private final Executor threadsOfAFlood;
   private final DiskWaits diskWaits;
   private final int turns;
   private final int halfTheTurns;
@@ -84,10 +87,11 @@ final class CallQueue {
   private int costlyTurnsTaken;
 
   CallQueue(LongSupplier nanoClock, Executor threads, int turns) {
-    this(nanoClock, threads, turns, DiskWaits.NONE);
+    this(nanoClock, threads, threads, turns, DiskWaits.NONE);
   }
 
-  CallQueue(LongSupplier nanoClock, Executor threads, int turns, DiskWaits diskWaits) {
+  CallQueue(LongSupplier nanoClock, Executor threads, Executor threadsOfAFlood, int turns, DiskWaits diskWaits) {
+    this.threadsOfAFlood = threadsOfAFlood;
     this.diskWaits = diskWaits;
     this.nanoClock = nanoClock;
     this.threads = threads;
@@ -160,14 +164,41 @@ final class CallQueue {
     /** For which it is counted; null once it is a turn for costly calls. */
     private @Nullable Line line;
 
+    private Executor runsOn = threads;
+
     Turn(Line line) {
       this.line = line;
     }
 
     @Override
     public void run() {
-      for (Waiting call = next(); call != null; call = next()) {
+      runFrom(next());
+    }
+
+    private void runFrom(@Nullable Waiting first) {
+      for (Waiting call = first; call != null; call = next()) {
+        Executor fitting = threadsFor(call);
+        if (!fitting.equals(runsOn)) {
+          Waiting moved = call;
+          runsOn = fitting;
+          fitting.execute(() -> {
+            run(moved);
+            runFrom(next());
+          });
+          return;
+        }
         run(call);
+      }
+    }
+
+    /** A kind that has had no answer yet is in the heavy line too, and expects nothing. */
+    private Executor threadsFor(Waiting call) {
+      if (call.standing().getExpectedMillis() == 0
+          || call.standing().getLine() != Standing.Line.LINE_HEAVY) {
+        return threads;
+      }
+      synchronized (CallQueue.this) {
+        return heavy.isEmpty() ? threads : threadsOfAFlood;
       }
     }
 

@@ -61,6 +61,7 @@ public final class QueryServer {
         new CallQueue(
             clock,
             task -> environment.workers().queries().execute(task),
+            task -> environment.workers().floodingQueries().execute(task),
             environment.workers().cores(),
             environment.workers().diskWaits());
     environment

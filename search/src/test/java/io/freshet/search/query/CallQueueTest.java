@@ -2,6 +2,7 @@ package io.freshet.search.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.DiskWaits;
 import io.freshet.search.query.execute.segments.Deadline;
 import io.freshet.search.query.wire.Standing;
 import java.time.Duration;
@@ -63,6 +64,24 @@ class CallQueueTest {
     costly("second", () -> {});
     search(3, 5000);
     assertThat(runAll()).endsWith("first ended", "second began", "second ended");
+  }
+
+  @Test
+  void onlyHeavySearchesWithOthersBehindThemRunOnThreadsThatGiveWay() {
+    Deque<Runnable> givingWay = new ArrayDeque<>();
+    CallQueue parted = new CallQueue(clock::get, threads::add, givingWay::add, 1, DiskWaits.NONE);
+    for (String name : List.of("first", "second", "last")) {
+      parted.addSearch(deadline(5000), 0, HEAVY, () -> ran.add(name));
+    }
+    assertThat(runAll()).isEmpty();
+
+    parted.addSearch(deadline(5000), 0, PROMPT, () -> ran.add("quick"));
+    assertThat(runAll()).containsExactly("quick");
+
+    givingWay.remove().run();
+    assertThat(ran).containsExactly("quick", "first", "second");
+    assertThat(runAll()).endsWith("last");
+    assertThat(givingWay).isEmpty();
   }
 
   @Test
