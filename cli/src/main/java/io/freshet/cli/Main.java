@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,13 +40,19 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // Reading the other commands' options would take a third of a second of each node's start.
+    boolean isNode = args.length > 0 && args[0].equals("node");
+    System.exit(commandLine(type -> !isNode || type == NodeCommand.class).execute(args));
   }
 
   /** The whole command tree. */
   public static CommandLine commandLine() {
+    return commandLine(_ -> true);
+  }
+
+  private static CommandLine commandLine(Predicate<Class<?>> isWanted) {
     CommandLine freshet = new CommandLine(new Main());
-    ServiceLoader.load(Subcommand.class).forEach(freshet::addSubcommand);
+    ServiceLoader.load(Subcommand.class).stream().filter(each -> isWanted.test(each.type())).forEach(each -> freshet.addSubcommand(each.get()));
     // Set after the subcommands were added, which would otherwise inherit them.
     freshet
         .getCommandSpec()
