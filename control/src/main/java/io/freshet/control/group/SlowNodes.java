@@ -40,6 +40,10 @@ final class SlowNodes {
   private record History(int returns, Duration seenAt) {}
 
   private final Set<String> marked = new HashSet<>();
+
+  /** Only these keep their marks for cores that are somewhat slow, which mark no node. */
+  private final Set<String> withSlowCores = new HashSet<>();
+
   private final Map<String, History> histories = new HashMap<>();
   private Duration judgedAt = Duration.ZERO;
 
@@ -71,12 +75,17 @@ final class SlowNodes {
     List<Heartbeat> beats = withSharedCoresAlike(reported);
     Set<String> before = Set.copyOf(marked);
     Speeds speeds = new Speeds(beats.stream().map(Heartbeat::getSelf).toList());
+    for (Heartbeat beat : beats) {
+      if (speeds.hasSlowCores(beat.getSelf(), withSlowCores.remove(address(beat)))) {
+        withSlowCores.add(address(beat));
+      }
+    }
     double usual = usualShare(beats);
     List<Heartbeat> worstFirst =
         beats.stream()
             .filter(beat ->
                 isStarved(beat, usual)
-                    || speeds.hasSlowCores(beat.getSelf(), isSlow(address(beat))))
+                    || withSlowCores.contains(address(beat)))
             .sorted(
                 Comparator.comparingDouble(
                         (Heartbeat beat) -> share(beat) * speeds.relative(beat.getSelf()))
@@ -98,6 +107,7 @@ final class SlowNodes {
         marked.add(address(beat));
       }
     }
+    withSlowCores.retainAll(marked);
     histories.values().removeIf(history -> now.minus(history.seenAt()).compareTo(MEMORY) > 0);
     return !marked.equals(before);
   }

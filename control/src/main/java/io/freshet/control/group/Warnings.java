@@ -55,11 +55,12 @@ final class Warnings {
   }
 
   private static String whySlow(Heartbeat beat, Speeds speeds, double usual) {
-    if (speeds.hasSlowCores(beat.getSelf(), true)) {
+    boolean isStarved = SlowNodes.share(beat) < SlowNodes.STARVED_UNTIL * usual;
+    if (speeds.hasSlowCores(beat.getSelf(), !isStarved)) {
       return "its cores have %d%% of the usual speed"
           .formatted(Math.round(100 * speeds.relative(beat.getSelf())));
     }
-    if (SlowNodes.share(beat) >= SlowNodes.STARVED_UNTIL * usual) {
+    if (!isStarved) {
       return "its cores were lately taken from it. It has them again, and the mark will end";
     }
     return "its host or other programs have lately taken its cores. It is now left %d%% of them, and the usual node %d%%"

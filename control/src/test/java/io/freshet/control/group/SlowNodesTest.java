@@ -81,6 +81,27 @@ class SlowNodesTest {
     assertThat(marks.isSlow("n0")).isFalse();
   }
 
+  @Test
+  void markForStarvationEndsOnCoresThatAreOnlySomewhatSlow() {
+    List<Heartbeat> fed = withSpeeds(2200, 3000, 3000);
+    Heartbeat starved =
+        fed.getFirst().toBuilder()
+            .setCondition(Condition.newBuilder().setLostCpuPercent(90))
+            .build();
+    marks.judge(now, List.of(starved, fed.get(1), fed.get(2)));
+    assertThat(marks.isSlow("n0")).isTrue();
+
+    marks.judge(now.plusMinutes(1), fed);
+    assertThat(marks.isSlow("n0")).isFalse();
+  }
+
+  @Test
+  void markForSlowCoresOutlastsASlightGain() {
+    marks.judge(now, withSpeeds(1800, 3000, 3000));
+    marks.judge(now.plusMinutes(1), withSpeeds(2200, 3000, 3000));
+    assertThat(marks.isSlow("n0")).isTrue();
+  }
+
   private static List<Heartbeat> withSpeeds(int... speeds) {
     return IntStream.range(0, speeds.length)
         .mapToObj(node ->

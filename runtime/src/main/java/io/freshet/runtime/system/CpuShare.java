@@ -20,6 +20,7 @@ final class CpuShare {
 
   private final CpuCounters counters = new CpuCounters(Path.of("/proc"));
   private final int cores = Runtime.getRuntime().availableProcessors();
+  private long sampledNanos = System.nanoTime();
   private volatile double share = 1;
   private volatile long coresId;
   private volatile double busyShare;
@@ -41,16 +42,20 @@ final class CpuShare {
   /** One thread calls it, once a {@link #PERIOD}. Without Linux's counters the share stays 1. */
   void sample() {
     try {
-      add(counters.next());
+      long now = System.nanoTime();
+      add(counters.next(), Duration.ofNanos(now - sampledNanos));
+      sampledNanos = now;
       coresId = counters.coresId();
     } catch (IOException notLinux) {
       share = 1;
     }
   }
 
-  synchronized void add(CpuCounters.Period period) {
+  /** A period weighs by its length, since a starved node's samples come late. */
+  synchronized void add(CpuCounters.Period period, Duration length) {
     if (period.all() > 0) {
-      share += WEIGHT_OF_A_PERIOD * (shareIn(period) - share);
+      double periods = length.toNanos() / (double) PERIOD.toNanos();
+      share += (1 - Math.pow(1 - WEIGHT_OF_A_PERIOD, periods)) * (shareIn(period) - share);
       // A container's quota may be far less than the cores on which it runs.
       double ofQuota = period.ran() / (double) (cores * PERIOD.toSeconds());
       busyShare =

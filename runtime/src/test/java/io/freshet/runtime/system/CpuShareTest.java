@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -31,9 +32,16 @@ class CpuShareTest {
       String name, double all, double busy, double stolen, double ran, double waited, double left) {
     CpuShare share = new CpuShare();
     for (int period = 0; period < 100; period++) {
-      share.add(new CpuCounters.Period(all, busy, stolen, ran, waited));
+      share.add(new CpuCounters.Period(all, busy, stolen, ran, waited), CpuShare.PERIOD);
     }
     assertThat(share.share()).isCloseTo(left, within(0.01));
+  }
+
+  @Test
+  void oneLateSampleOfAStarvedNodeCountsForAllItsTime() {
+    CpuShare starved = new CpuShare();
+    starved.add(new CpuCounters.Period(20, 20, 0, 2, 100), Duration.ofSeconds(20));
+    assertThat(starved.share()).isLessThan(0.5);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -31,13 +32,17 @@ final class GreyFaults {
     this.victims = victims;
   }
 
-  /** A leader is left about a ninth of one core, and must come to lead nothing. */
+  /**
+   * A leader is left about a ninth of one core, and must come to lead nothing. Under load that is
+   * too little for its heartbeats. It then counts as down, and must be named as slow on its return.
+   */
   void starve() throws IOException {
     int victim = victims.shardLeader();
     String cores = allowedCores();
     String core = cores.replaceFirst(".*\\D", "");
     String warning = "node " + nodes.address(victim) + " is slow";
     List<Process> neighbours = new ArrayList<>();
+    AtomicBoolean wasNamed = new AtomicBoolean();
     blows.note("starve", victim);
     pin(victim, core);
     try {
@@ -49,7 +54,14 @@ final class GreyFaults {
                     "setsid", "taskset", "-c", core, "sh", "-c", "while kill -0 $PPID; do :; done")
                 .start());
       }
-      awaitWarning(warning, true);
+      operator.await(
+          "status to say that " + warning + ", or down",
+          () -> {
+            JsonNode status = operator.status();
+            wasNamed.set(warns(status, warning));
+            return wasNamed.get() || isDown(status, victim);
+          });
+      blows.note("status says that it is " + (wasNamed.get() ? "slow" : "down"));
       operator.await("it to lead nothing", () -> leadsNothing(victim));
       blows.note("it leads nothing");
       blows.hold();
@@ -58,6 +70,9 @@ final class GreyFaults {
     }
     pin(victim, cores);
     blows.note("feed", victim);
+    if (!wasNamed.get()) {
+      awaitWarning(warning, true);
+    }
     awaitWarning(warning, false);
   }
 
@@ -86,6 +101,14 @@ final class GreyFaults {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private boolean isDown(JsonNode status, int node) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(each -> each.path("id").asString().equals(nodes.address(node)))
+        .anyMatch(each -> !each.path("alive").asBoolean(true));
   }
 
   private boolean leadsNothing(int node) {
