@@ -52,7 +52,9 @@ public final class Main {
 
   private static CommandLine commandLine(Predicate<Class<?>> isWanted) {
     CommandLine freshet = new CommandLine(new Main());
-    ServiceLoader.load(Subcommand.class).stream().filter(each -> isWanted.test(each.type())).forEach(each -> freshet.addSubcommand(each.get()));
+    ServiceLoader.load(Subcommand.class).stream()
+        .filter(each -> isWanted.test(each.type()))
+        .forEach(each -> freshet.addSubcommand(each.get()));
     // Set after the subcommands were added, which would otherwise inherit them.
     freshet
         .getCommandSpec()

@@ -83,9 +83,7 @@ final class SlowNodes {
     double usual = usualShare(beats);
     List<Heartbeat> worstFirst =
         beats.stream()
-            .filter(beat ->
-                isStarved(beat, usual)
-                    || withSlowCores.contains(address(beat)))
+            .filter(beat -> isStarved(beat, usual) || withSlowCores.contains(address(beat)))
             .sorted(
                 Comparator.comparingDouble(
                         (Heartbeat beat) -> share(beat) * speeds.relative(beat.getSelf()))

@@ -28,8 +28,10 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final CpuShare cpuShare = new CpuShare();
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final ExecutorService blocking = Executors.newCachedThreadPool(threads("worker"));
-  private final ExecutorService prompt = Executors.newCachedThreadPool(with(ThreadPriority.BRISK, threads("prompt")));
-  private final ExecutorService flooding = Executors.newCachedThreadPool(with(ThreadPriority.USUAL, threads("flood")));
+  private final ExecutorService prompt =
+      Executors.newCachedThreadPool(with(ThreadPriority.BRISK, threads("prompt")));
+  private final ExecutorService flooding =
+      Executors.newCachedThreadPool(with(ThreadPriority.USUAL, threads("flood")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
   private final ExecutorService queries = queryPool();
 

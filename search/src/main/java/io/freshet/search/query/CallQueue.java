@@ -90,7 +90,12 @@ final class CallQueue {
     this(nanoClock, threads, threads, turns, DiskWaits.NONE);
   }
 
-  CallQueue(LongSupplier nanoClock, Executor threads, Executor threadsOfAFlood, int turns, DiskWaits diskWaits) {
+  CallQueue(
+      LongSupplier nanoClock,
+      Executor threads,
+      Executor threadsOfAFlood,
+      int turns,
+      DiskWaits diskWaits) {
     this.threadsOfAFlood = threadsOfAFlood;
     this.diskWaits = diskWaits;
     this.nanoClock = nanoClock;

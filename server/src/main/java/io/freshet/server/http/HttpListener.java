@@ -51,17 +51,20 @@ public final class HttpListener implements AutoCloseable {
     meters.gauge("freshet.http.connections", connections, Connections::count);
     meters.gauge("freshet.http.held.bytes", budget, MemoryBudget::usedBytes);
     vertx =
-        Vertx.builder().withTransport(new PortTransport(this::prepare)).with(
-            new VertxOptions()
-                .setEventLoopPoolSize(2 * eventLoops)
-                .setWorkerPoolSize(1)
-                .setInternalBlockingPoolSize(1)
-                .setMaxEventLoopExecuteTime(Duration.ofSeconds(10).toNanos())
-                .setBlockedThreadCheckInterval(Duration.ofSeconds(10).toMillis())
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false))).build();
+        Vertx.builder()
+            .withTransport(new PortTransport(this::prepare))
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(2 * eventLoops)
+                    .setWorkerPoolSize(1)
+                    .setInternalBlockingPoolSize(1)
+                    .setMaxEventLoopExecuteTime(Duration.ofSeconds(10).toNanos())
+                    .setBlockedThreadCheckInterval(Duration.ofSeconds(10).toMillis())
+                    .setFileSystemOptions(
+                        new FileSystemOptions()
+                            .setClassPathResolvingEnabled(false)
+                            .setFileCachingEnabled(false)))
+            .build();
   }
 
   /** Puts its threads ahead of the node's searches and indexing, where the system allows it. */

@@ -72,7 +72,8 @@ final class NewConnections extends ChannelInboundHandlerAdapter {
   private long turnEndedAtNanos;
   private int leftInTurn;
 
-  NewConnections(int perTurn, int mostWaiting, Predicate<Channel> hasOpened, Runnable onCrowd, Sorter sorter) {
+  NewConnections(
+      int perTurn, int mostWaiting, Predicate<Channel> hasOpened, Runnable onCrowd, Sorter sorter) {
     this.sorter = sorter;
     this.onCrowd = onCrowd;
     this.hasOpened = hasOpened;

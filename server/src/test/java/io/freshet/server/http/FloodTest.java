@@ -21,7 +21,8 @@ class FloodTest {
   private int crowds;
   private final List<Boolean> ofACrowd = new ArrayList<>();
   private final EmbeddedChannel listener =
-      new EmbeddedChannel(new NewConnections(16, 5000, _ -> handshakesEnd, () -> crowds++, ofACrowd::add));
+      new EmbeddedChannel(
+          new NewConnections(16, 5000, _ -> handshakesEnd, () -> crowds++, ofACrowd::add));
 
   @Test
   void aCrowdHoldsUpNeitherAnotherHostNorALaterConnection() {

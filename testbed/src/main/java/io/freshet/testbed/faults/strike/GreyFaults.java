@@ -9,13 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** A node that works, but badly. The status must name it, and stop doing so by itself. */
 final class GreyFaults {
   private static final int NEIGHBOURS = 8;
+  private static final Duration BETWEEN_RELIEFS = Duration.ofSeconds(3);
   private static final Duration FROZEN = Duration.ofMillis(600);
   private static final Duration THAWED = Duration.ofMillis(20);
   private static final Pattern ALLOWED_CORES = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
@@ -34,7 +34,8 @@ final class GreyFaults {
 
   /**
    * A leader is left about a ninth of one core, and must come to lead nothing. Under load that is
-   * too little for its heartbeats. It then counts as down, and must be named as slow on its return.
+   * too little for its heartbeats. It then counts as down, and gets more and more of that core
+   * until it is named as slow.
    */
   void starve() throws IOException {
     int victim = victims.shardLeader();
@@ -42,7 +43,6 @@ final class GreyFaults {
     String core = cores.replaceFirst(".*\\D", "");
     String warning = "node " + nodes.address(victim) + " is slow";
     List<Process> neighbours = new ArrayList<>();
-    AtomicBoolean wasNamed = new AtomicBoolean();
     blows.note("starve", victim);
     pin(victim, core);
     try {
@@ -58,21 +58,21 @@ final class GreyFaults {
           "status to say that " + warning + ", or down",
           () -> {
             JsonNode status = operator.status();
-            wasNamed.set(warns(status, warning));
-            return wasNamed.get() || isDown(status, victim);
+            return warns(status, warning) || isDown(status, victim);
           });
-      blows.note("status says that it is " + (wasNamed.get() ? "slow" : "down"));
       operator.await("it to lead nothing", () -> leadsNothing(victim));
       blows.note("it leads nothing");
       blows.hold();
+      for (int i = 0; i < NEIGHBOURS && !warns(operator.status(), warning); i++) {
+        neighbours.get(i).destroyForcibly();
+        Tasks.sleep(BETWEEN_RELIEFS);
+      }
+      awaitWarning(warning, true);
     } finally {
       neighbours.forEach(Process::destroyForcibly);
     }
     pin(victim, cores);
     blows.note("feed", victim);
-    if (!wasNamed.get()) {
-      awaitWarning(warning, true);
-    }
     awaitWarning(warning, false);
   }
 
