@@ -1,9 +1,9 @@
 # cold-fleet-multiplies-messages
 
-Status: open
+Status: fixed
 Rank: 3
 
-When 60 simulated nodes all start ten times too slow, without a rehearsal, they send 1.6 times their usual messages. The scenario allows 1.5.
+When 60 simulated nodes all started ten times too slow, without a rehearsal, they sent 1.6 times their usual messages. The scenario allows 1.5.
 
 ## Who found it, and how it showed
 
@@ -12,16 +12,17 @@ Both answer next to nothing in those seconds. No answer was wrong, and 24 nodes 
 
 ## The cause
 
-There are 20 hubs where there were ten, so there are more small batches open. Each renews its leases, probes its slow nodes, and asks alone for the searches that a node has turned down as slow.
+There are 20 hubs where there were ten, so more small batches are open. Counted by kind, the rankings were hardly more than usual. The further messages were renewals of leases on views (14,000) and probes of slow nodes (12,000).
 
 ## The fix
 
-Fewer probes and skipped turns took it from 87,700. Next, a hub could renew the leases of all its batches in one call.
+The searches of one cut share a renewal. While no search is quick, a ranking carries the long lease that it would ask for next. A node whose calls are usually slow is probed later.
+[The journal](../a-lost-zone-and-a-cold-fleet.md#a-cold-fleets-messages) gives each change's gain.
 
 ## The test
 
-`bin/freshet simulate --scenario overload --nodes 60 --seed 2`, which is expected to fail.
+`bin/freshet simulate --scenario overload --nodes 60 --seed 2`, and `BatchTest.slowMembersThatAreAskedAloneShareTheRenewalsOfTheirLeases`.
 
 ## The cost
 
-None yet.
+The busiest 2 s still have 1.4 to 1.5 times the usual messages, and the fleet recovers no sooner. A node's first searches keep their views for 4 s.

@@ -29,6 +29,11 @@ final class ViewLeases {
    */
   private static final Duration WARY_FOR = Duration.ofSeconds(2);
 
+  private static final Duration IN_ADVANCE = FIRST_ASKED_AT.multipliedBy(GROWTH / 2);
+
+  /** While searches outlast {@link #IN_ADVANCE} and none is quick, each would ask for this next. */
+  private static final Duration LONG_IN_ADVANCE = IN_ADVANCE.multipliedBy(GROWTH);
+
   /** The margin is for the renewal, or the fetch, to arrive in. */
   private static final Duration MARGIN = FIRST_ASKED_AT.multipliedBy(2);
 
@@ -43,15 +48,28 @@ final class ViewLeases {
   private final Loop loop;
   private final ReplicaChooser replicas;
   private long waryUntilNanos;
+  private long quickNanos;
+
+  /** Also before the first search, which may meet a cluster that has just started. */
+  private boolean areAllSlow = true;
 
   ViewLeases(ReplicaChooser replicas) {
     this.loop = replicas.loop();
     this.replicas = replicas;
     this.waryUntilNanos = loop.nanoTime();
+    this.quickNanos = waryUntilNanos;
   }
 
-  private void beWary() {
-    waryUntilNanos = loop.nanoTime() + WARY_FOR.toNanos();
+  /** A search that began then has just ended, or is slow enough to renew its lease. */
+  private void learnFrom(long beganNanos) {
+    long now = loop.nanoTime();
+    if (now - beganNanos < FIRST_ASKED_AT.toNanos()) {
+      quickNanos = now;
+      areAllSlow = false;
+    } else {
+      waryUntilNanos = now + WARY_FOR.toNanos();
+      areAllSlow |= now - beganNanos >= IN_ADVANCE.toNanos() && beganNanos - quickNanos > 0;
+    }
   }
 
   /** The leases of one search, from its first calls until it has its page. */
@@ -59,9 +77,9 @@ final class ViewLeases {
     private final Attempt attempt;
     private final BitSet shards;
     private final long beganNanos = loop.nanoTime();
-    private final boolean inAdvance = beganNanos - waryUntilNanos < 0;
+    private final boolean inAdvance = areAllSlow || beganNanos - waryUntilNanos < 0;
     private final Duration first =
-        inAdvance ? FIRST_ASKED_AT.multipliedBy(GROWTH / 2) : FIRST_ASKED_AT;
+        !inAdvance ? FIRST_ASKED_AT : areAllSlow ? LONG_IN_ADVANCE : IN_ADVANCE;
     private Loop.@Nullable Timer timer;
     private boolean ended;
 
@@ -88,16 +106,14 @@ final class ViewLeases {
       ended = true;
       if (timer != null) {
         timer.cancel();
-        if (loop.nanoTime() - beganNanos >= FIRST_ASKED_AT.toNanos()) {
-          beWary();
-        }
+        learnFrom(beganNanos);
       }
     }
 
     private void renew(Duration last) {
       Renewal shared = renewals.get(attempt.cut());
       long now = loop.nanoTime();
-      beWary();
+      learnFrom(beganNanos);
       if (shared != null && shared.shards().equals(shards) && shared.dueNanos() - now > 0) {
         timer =
             loop.schedule(Duration.ofNanos(shared.dueNanos() - now), () -> renew(shared.length()));

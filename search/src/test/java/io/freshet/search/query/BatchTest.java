@@ -107,14 +107,27 @@ class BatchTest {
       node.queryTime = Duration.ofMillis(300);
     }
     assertThat(together(requests)).isEqualTo(alone);
-    assertThat(
-            calls.stream()
-                .map(call -> (QueryRequest) call.body())
-                .filter(call -> call.getHoldMillis() > 0)
-                .filter(
-                    call -> call.getQuestionCase() == QueryRequest.QuestionCase.QUESTION_NOT_SET)
-                .count())
+    assertThat(renewals())
         .isBetween(1L, 3L * NODES);
+  }
+
+  @Test
+  void rankingsCarryALongLeaseOnlyWhileNoSearchIsQuick() {
+    JsonNode request = json("{'sort':['counts.rank:desc']}");
+    cluster.world.runFor(Duration.ofSeconds(1));
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ofSeconds(1));
+    cluster.search(hub, request);
+    assertThat(renewals()).isPositive();
+
+    calls.clear();
+    cluster.search(hub, request);
+    assertThat(renewals()).isZero();
+
+    cluster.nodes.forEach(node -> node.queryTime = Duration.ZERO);
+    cluster.search(hub, request);
+    calls.clear();
+    cluster.search(hub, request);
+    assertThat(calls).isNotEmpty().allMatch(call -> ((QueryRequest) call.body()).getHoldMillis() <= 1000);
   }
 
   @Test
@@ -203,6 +216,14 @@ class BatchTest {
             assertThatThrownBy(() -> cluster.world.await(result))
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining(blame));
+  }
+
+  private long renewals() {
+    return calls.stream()
+        .map(call -> (QueryRequest) call.body())
+        .filter(call -> call.getQuestionCase() == QueryRequest.QuestionCase.QUESTION_NOT_SET)
+        .filter(call -> call.getHoldMillis() > 0)
+        .count();
   }
 
   private List<JsonNode> requests(int count) {
