@@ -107,8 +107,7 @@ class BatchTest {
       node.queryTime = Duration.ofMillis(300);
     }
     assertThat(together(requests)).isEqualTo(alone);
-    assertThat(renewals())
-        .isBetween(1L, 3L * NODES);
+    assertThat(renewals()).isBetween(1L, 3L * NODES);
   }
 
   @Test
@@ -127,7 +126,9 @@ class BatchTest {
     cluster.search(hub, request);
     calls.clear();
     cluster.search(hub, request);
-    assertThat(calls).isNotEmpty().allMatch(call -> ((QueryRequest) call.body()).getHoldMillis() <= 1000);
+    assertThat(calls)
+        .isNotEmpty()
+        .allMatch(call -> ((QueryRequest) call.body()).getHoldMillis() <= 1000);
   }
 
   @Test
