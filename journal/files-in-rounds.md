@@ -105,7 +105,7 @@ Against a stand-in for 128 shards that answers after a second, rows of one numbe
 - Find why the last copy was whole only 83 s after the last item. All files had come after 24 s.
 - Find what the rounds send twice at full size. If it is merged segments and saved columns, make most rounds of records alone.
 - **A slow builder keeps its part.** Its heir could take over as from a lost one, at the price of a scan and of a store's copy to the slow machine. By the bound that pays below two thirds of the usual speed, and the mark of a slow node is set at three quarters.
-- A load's backlog stops at about 3,000 items, by the bound on a group with vectors, though its target is 1.2 s. Lift that bound in a closed load (`Window.mostOfADearKind`), and let an entry have more than 1 MiB. Try this first.
+- A load's backlog stopped at about 3,000 items. [That bound is lifted](wide-closed-loads.md#a-deeper-backlog), and the same entry has a second index of 4 million items.
 - Loading the same rows again ran at 5,000 items a second a shard. Each row is then read, from dozens of tables.
 - A change of `phrases` or `analyzer` alters no record, so each replica could index its own records again, with no scan.
 - PostgreSQL's and Kafka's first loads were not timed.
