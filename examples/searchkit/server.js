@@ -8,10 +8,13 @@ import searchkit from 'searchkit';
 
 const Searchkit = searchkit.default ?? searchkit;
 
+// The freshet command takes a list of nodes in this variable, and Searchkit takes one.
+const [url] = (process.env.FRESHET_URL ?? 'http://127.0.0.1:7400').split(',');
+
 // The key stays on this server. The browser only says what the viewer has typed and ticked.
 const search = new Searchkit({
   connection: {
-    host: `${process.env.FRESHET_URL ?? 'http://127.0.0.1:7400'}/es`,
+    host: `${url}/es`,
     apiKey: process.env.FRESHET_KEY,
   },
   search_settings: {

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "fence",
-    header = "Prints a fence for 'import --as-of' or '--fence'. Take it before the export begins.",
+    header = "Marks this moment, for 'import --as-of' or '--fence'. Run it before the export.",
     description =
         "Example: F=$(freshet fence); ./export > views.csv; freshet import views.csv --group engagement --as-of $F")
 public final class FenceCommand extends RemoteCommand {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "release",
-    header = "Frees an item from a time, a link or a debt that it has inherited.",
+    header = "Frees an item from what it has inherited from a deleted item with its id.",
     description = {
       "Example: freshet release video-17 --group rights",
       "\"freshet explain\" shows what the item has inherited, and in which group.",

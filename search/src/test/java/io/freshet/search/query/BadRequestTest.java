@@ -74,6 +74,7 @@ class BadRequestTest {
           {'filter':{'counts.views':{'gtee':1}}} | filter.counts.views: unknown key 'gtee'; did you mean 'gte'?
           {'filter':{'counts.views':null}} | null is no value
           {'filter':{'catalog.title':'x'}} | catalog.title is of type text
+          {'facets':['catalog.title']} | add a keyword field that holds it too
           {'filter':{'catalog.note':'x'}} | catalog.note is only stored
           {'sort':['counts.views:down']} | sort[0]: unknown direction 'down'
           {'boost':{'counts.views':{}}} | boost.counts.views: give either 'max'

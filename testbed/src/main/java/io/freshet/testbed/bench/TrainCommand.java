@@ -27,10 +27,8 @@ import picocli.CommandLine.Spec;
 /** Makes the {@link AheadOfTimeCache}, by recording a node that restarts and then takes traffic. */
 @Command(
     name = "train",
-    header = "Example: freshet train",
-    description =
-        "Makes the ahead-of-time cache for this JDK, with which nodes start and warm up sooner. It"
-            + " takes about two minutes.")
+    header = "Makes the ahead-of-time cache for this JDK, with which nodes start sooner.",
+    description = {"Example: freshet train", "It takes about two minutes.", ""})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class TrainCommand implements Subcommand {
 

@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 /** {@code freshet demo}. */
 @Command(
     name = "demo",
-    header = "Runs a three-node cluster with Quillmarket's data and live traffic, until Ctrl-C.",
+    header = "Runs a three-node cluster with sample videos and live traffic, until Ctrl-C.",
     description = "Example: freshet demo")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 public final class DemoCommand implements Subcommand {

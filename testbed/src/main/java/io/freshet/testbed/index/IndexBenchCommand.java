@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
 /** Loads a node's shards, applies live traffic to them at a set rate, and reopens them. */
 @Command(
     name = "bench-index",
-    header = "Time one node's search indexes alone.",
+    header = "Times one node's search indexes alone.",
     description = "Example: freshet bench-index --dir timing --rate 60000",
     showDefaultValues = true)
 public final class IndexBenchCommand implements Subcommand {

@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "bench-queries",
-    header = "Time each kind of query on one thread while the index changes, or through HTTP.",
+    header = "Times each kind of query on one thread while the index changes, or through HTTP.",
     description = "Example: freshet bench-queries --dir timing --items 500000")
 public final class QueryBenchCommand implements Subcommand {
   /** A replica on a busy fleet opens 25 views a second. */

@@ -105,7 +105,11 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
   NamedField requireType(Set<FieldType> types, Input at) {
     if (!types.contains(spec.type())) {
       String allowed = types.stream().map(NamedField::spell).collect(Collectors.joining(" or "));
-      throw at.refuse(name() + " is of type " + spell(spec.type()) + ", but this needs " + allowed);
+      String remedy =
+          spec.type() == FieldType.TEXT && types.contains(FieldType.KEYWORD)
+              ? "; to use its whole value, add a keyword field that holds it too"
+              : "";
+      throw at.refuse(name() + " is of type " + spell(spec.type()) + ", but this needs " + allowed + remedy);
     }
     return this;
   }
