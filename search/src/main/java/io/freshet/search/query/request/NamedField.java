@@ -109,7 +109,8 @@ public record NamedField(GroupSpec group, FieldSpec spec) {
           spec.type() == FieldType.TEXT && types.contains(FieldType.KEYWORD)
               ? "; to use its whole value, add a keyword field that holds it too"
               : "";
-      throw at.refuse(name() + " is of type " + spell(spec.type()) + ", but this needs " + allowed + remedy);
+      throw at.refuse(
+          name() + " is of type " + spell(spec.type()) + ", but this needs " + allowed + remedy);
     }
     return this;
   }
