@@ -151,3 +151,5 @@ Small cells are still not overwritten in place. By the profile, copying the row 
 Both builds had all other work of those hours in them too. A later profile shows no new cost, so the cause is not known. One suspect is the compiler's lower priority, which may leave more code unoptimised after 150 s.
 One node with one copy, beside one of 0.6.0 on two other cores, took 95,800 changes a second at 18.1 µs, against 90,800 at 19.2, in one run of 40 s after 110 s.
 The profile is flat: the index's writer has 26%, applying 9%, HTTP 10%, drains and merges 7%, write-backs 5%, searches 5% and lookups 4%. The aim of 1.3 times needs a fifth of all that to go.
+
+A last profile of 0.7.0, flat out on three nodes with 200,000 items, was as flat. No method of Freshet had over 2% by itself, and the largest ones wait for memory or for the disk. All streams together had 4%, of which no place had over 0.2%. So nothing was changed.
