@@ -44,3 +44,10 @@ The two ways took turns on a store of 1.5 million rows, on a busy machine. Each 
 | 128 | 26; 42 | 27; 67 |
 
 It saved nothing here, and the disk began later. It was not tried on a small machine. There, three fifths of the reads' cost lay outside the kernel, much of it in the filters of a load's waiting tables.
+
+## At the full size
+
+With 900 million items, each leader read 8 KB from its disk for each of 2,500 rows a second, and three quarters of those were bulk rows. That took 0.2 to 0.3 of a core, on threads that go ahead of searches. Neither of these remedies has been tried:
+
+- RocksDB's usual block of 4 KB is not aligned, so it probably costs two pages. Aligned or smaller blocks would need new tables, and `RowBlocks` must still find them.
+- Bulk rows could be read on threads of the usual priority. That may slow an import, and only a fleet can show by how much.
