@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -103,13 +104,23 @@ public final class Crowd {
   public String floodOverNewConnections(Duration time) {
     String key = newKey("flood");
     LongSummaryStatistics millis = new LongSummaryStatistics();
-    String got =
-        gather(
-            time,
-            visit -> {
-              visit.add(CONNECTIONS, CHEAP_SEARCH, true, key);
-              visit.timeEach(this::askOverANewConnection, millis);
-            });
+    // The JDK's TLS is so slow that this program, and not the nodes, would be flooded.
+    List<Http> clients =
+        Stream.generate(() -> new Http(access.urls(), access.authority(), key, PATIENCE))
+            .limit(Math.ceilDiv(CONNECTIONS, Http.CONNECTIONS_TO_EACH_NODE * http.nodes()))
+            .toList();
+    String got;
+    try {
+      got =
+          gather(
+              time,
+              visit -> {
+                visit.addCheap(CONNECTIONS, clients);
+                visit.timeEach(this::askOverANewConnection, millis);
+              });
+    } finally {
+      clients.forEach(Http::close);
+    }
     return "the flood got %s, and %d requests over new connections took %.0f ms, at most %d"
         .formatted(got, millis.getCount(), millis.getAverage(), millis.getMax());
   }
@@ -214,7 +225,16 @@ public final class Crowd {
         if (key != null) {
           request.setHeader("Authorization", "Bearer " + key);
         }
-        searchers.start(() -> repeat(request.build(), reads));
+        searchers.start(() -> repeat(() -> ask(request.build(), reads)));
+      }
+    }
+
+    void addCheap(int count, List<Http> clients) {
+      byte[] search = CHEAP_SEARCH.getBytes(UTF_8);
+      for (int i = 0; i < count; i++) {
+        int node = i % http.nodes();
+        Http own = clients.get(i / http.nodes() % clients.size());
+        searchers.start(() -> repeat(() -> own.call(node, "POST", "/v1/search", search).status()));
       }
     }
 
@@ -233,9 +253,9 @@ public final class Crowd {
       });
     }
 
-    private void repeat(HttpRequest request, boolean reads) {
+    private void repeat(IntSupplier request) {
       while (System.nanoTime() - end < 0) {
-        int status = ask(request, reads);
+        int status = request.getAsInt();
         if (status != 0 || System.nanoTime() - end < 0) {
           statuses.add(status);
         }
