@@ -50,6 +50,7 @@ And if A returns from a reboot then, it has always had to wait for B. The window
 | `RandomRebootsTest`, 2,000 seeds, first build | No lost write and no read that went back. Seed 885 never healed |
 | The same after the fix below | All 2,000 held and healed |
 | The same test at `ae37b0a5`, after the later fixes to witnesses, with seeds 2,001 to 4,000 | All 2,000 held and healed |
+| The same at `194d2bb7`, with seeds 4,001 to 6,000 | All 2,000 held and healed |
 | The same test, 300 seeds, with C released as soon as it ends its pairing | One seed lost a write, and so did `AbsentWitnessTest`, which loses B at each moment of A's return |
 | `freshet faults --fault reboot-beside-lost-node`, 1,000 live changes a second on four crowded cores, one run | Every promise held. New writes were served 16 s after the reboot of one node, and 24 s after that of both |
 

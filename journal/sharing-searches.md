@@ -75,6 +75,8 @@ The new build answers about a third fewer than the old. It spends time on 1,400 
 
 ## What is left
 
+[A later entry](floods-and-restarts.md) takes up the first two points.
+
 - The flood's first ten seconds, in which the handshakes fill the HTTP thread. Next: do them on another thread, and warm that code in the rehearsal, which opens few connections.
 - The flood's answers. Next: measure on a warm node, and try a longer queue in the sockets (`SAMPLES_IN_A_FLOOD`) and longer holds. Beware that `bench` needs over a core for the flood, and hides the node's limit if it has only two.
 - A new connection from the flood's own host, opened while the crowd arrives, waits for the handshakes that came after it. Nothing tells it from them before its handshake.

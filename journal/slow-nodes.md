@@ -70,6 +70,14 @@ These are *warnings*, and leave the cluster healthy: a fleet on shared hosts alw
 In the simulator, with 24 nodes and a fleet's links, a leader's handover added at most 20 ms to the worst freshness of 100 ms, in eight runs.
 On 75 real machines the four planned handovers fell in seconds whose worst freshness was 204 to 436 ms, where other seconds mostly had 160 to 300.
 
+## Under the fault tests' load
+
+`starved-node` had never ended. A node that takes thousands of changes a second sends no heartbeat on a ninth of a core, and counted as down after 2 to 5 s. Its leaderships left as after a kill.
+That is right, but the fault waited for a warning that only a live node gets. It now gives such a node more and more of the core, until the warning appears.
+My first version waited for the warning after the node had all its cores back. It never came, because nodes that share their cores are judged together.
+
+The fault then found [a mark that never ended](bugs/starved-node-stays-marked.md). A sample of the share now also weighs by its length, since a starved node takes few. That was not tried alone.
+
 ## What is left
 
 - A machine that is slow at Freshet's work, but neither robbed nor slow at the fixed task, gets no mark. Searches avoid it by their own timing.

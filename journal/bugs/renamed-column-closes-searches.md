@@ -25,3 +25,11 @@ A missing column that can hide still closes them. So does a table whose pending 
 ## The cost
 
 It holds from `upgrade finish` on. An owner's table that links to creators who can be banned is common, and still closes searches. Keeping its link's column current while the others are unread would end that, and was not built.
+
+Three ways to end it were weighed later, and none is both simple and safe. So it stays: a change of such a row may move its item to a banned parent, which is a doubt about a takedown.
+
+| Way | Trouble |
+|---|---|
+| Stage the link from the log, and owe the rest | An amendment to an owed value is only another debt. A put of the link alone is a value that the source never had |
+| Hide each changed item, by the hold that [a dead letter takes](unreadable-link-change-leaves-item-served.md) | It needs a letter for each changed row of a busy table |
+| Leave out the pending items while the gap is open | Searches, gets, counts and the feed would each have to do so, at the cut at which the gap began |
