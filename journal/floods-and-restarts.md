@@ -82,9 +82,10 @@ Only the last is gone. Opening the parts side by side would need them to share t
 |---|---|---|
 | `slow-disk`, `control-majority-away` | 4, crowded; 1,000 | Passed |
 | `reboot-beside-lost-node`, `key-flood` | 8; 4,444 | Passed |
-| `connection-flood`, with the JDK's client | 8; 4,444 | One run passed. One **failed,** as one Kafka event took 5.2 s |
-| The same with the native client, since the program that floods also times the changes | 4, crowded; 1,000 | Passed, with 4.9 s at worst |
-| [`starved-node`](slow-nodes.md#under-the-fault-tests-load) | 4, crowded; 1,000 | The node was relieved, named and cleared. It **failed,** as Kafka's events took 7.5 s while their connector moved off it |
+| `connection-flood` | 8; 4,444 | One run passed. One **failed,** as one Kafka event took 5.2 s |
+| [`starved-node`](slow-nodes.md#under-the-fault-tests-load) | 4, crowded; 1,000 | **Failed.** The node counted as down, and was named as slow only after 110 s. In a looser form that is undone, Kafka's events also took 7.5 s while their connector moved off it |
+
+I suspected that the JDK's TLS client made `connection-flood` starve its own clocks. But that program had only a fifth of the cores, and with the native client a change still took 4.9 s. So the fault is as it was.
 
 `RandomRebootsTest` held with seeds 4,001 to 6,000 on this code.
 

@@ -73,10 +73,10 @@ On 75 real machines the four planned handovers fell in seconds whose worst fresh
 ## Under the fault tests' load
 
 `starved-node` had never ended. A node that takes thousands of changes a second sends no heartbeat on a ninth of a core, and counted as down after 2 to 5 s. Its leaderships left as after a kill.
-That is right, but the fault waited for a warning that only a live node gets. It now gives such a node more and more of the core, until the warning appears.
-My first version waited for the warning after the node had all its cores back. It never came, because nodes that share their cores are judged together.
+But only a live node is named as slow, which took 110 s in one run. **So the fault fails.** Why the heartbeats stop was not traced. The likeliest cause is the collector's pauses on so little CPU.
+I changed the fault to give such a node more and more of the core until it was named (`194d2bb7`). A model that checked this found it looser, and it is undone.
 
-The fault then found [a mark that never ended](bugs/starved-node-stays-marked.md). A sample of the share now also weighs by its length, since a starved node takes few. That was not tried alone.
+The fault also found [a mark that never ended](bugs/starved-node-stays-marked.md). A sample of the share now also weighs by its length, since a starved node takes few. That was not tried alone.
 
 ## What is left
 

@@ -44,9 +44,8 @@ public final class Http implements AutoCloseable {
   /** In place of a node's number: the rotation chooses. */
   public static final int ANY = -1;
 
-  public static final int CONNECTIONS_TO_EACH_NODE = 512;
-
   private static final byte[] ERROR_START = "{\"error\"".getBytes(UTF_8);
+  private static final int CONNECTIONS_TO_EACH_NODE = 512;
   private static final int CONNECTIONS_AT_FIRST = 3;
   private static final double QUERIES_A_CLIENT = 3000;
   private static final double SECONDS_A_QUERY = 0.1;

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -104,23 +103,13 @@ public final class Crowd {
   public String floodOverNewConnections(Duration time) {
     String key = newKey("flood");
     LongSummaryStatistics millis = new LongSummaryStatistics();
-    // The JDK's TLS is so slow that this program, and not the nodes, would be flooded.
-    List<Http> clients =
-        Stream.generate(() -> new Http(access.urls(), access.authority(), key, PATIENCE))
-            .limit(Math.ceilDiv(CONNECTIONS, Http.CONNECTIONS_TO_EACH_NODE * http.nodes()))
-            .toList();
-    String got;
-    try {
-      got =
-          gather(
-              time,
-              visit -> {
-                visit.addCheap(CONNECTIONS, clients);
-                visit.timeEach(this::askOverANewConnection, millis);
-              });
-    } finally {
-      clients.forEach(Http::close);
-    }
+    String got =
+        gather(
+            time,
+            visit -> {
+              visit.add(CONNECTIONS, CHEAP_SEARCH, true, key);
+              visit.timeEach(this::askOverANewConnection, millis);
+            });
     return "the flood got %s, and %d requests over new connections took %.0f ms, at most %d"
         .formatted(got, millis.getCount(), millis.getAverage(), millis.getMax());
   }
@@ -225,16 +214,7 @@ public final class Crowd {
         if (key != null) {
           request.setHeader("Authorization", "Bearer " + key);
         }
-        searchers.start(() -> repeat(() -> ask(request.build(), reads)));
-      }
-    }
-
-    void addCheap(int count, List<Http> clients) {
-      byte[] search = CHEAP_SEARCH.getBytes(UTF_8);
-      for (int i = 0; i < count; i++) {
-        int node = i % http.nodes();
-        Http own = clients.get(i / http.nodes() % clients.size());
-        searchers.start(() -> repeat(() -> own.call(node, "POST", "/v1/search", search).status()));
+        searchers.start(() -> repeat(request.build(), reads));
       }
     }
 
@@ -253,9 +233,9 @@ public final class Crowd {
       });
     }
 
-    private void repeat(IntSupplier request) {
+    private void repeat(HttpRequest request, boolean reads) {
       while (System.nanoTime() - end < 0) {
-        int status = request.getAsInt();
+        int status = ask(request, reads);
         if (status != 0 || System.nanoTime() - end < 0) {
           statuses.add(status);
         }

@@ -15,7 +15,6 @@ import tools.jackson.databind.JsonNode;
 /** A node that works, but badly. The status must name it, and stop doing so by itself. */
 final class GreyFaults {
   private static final int NEIGHBOURS = 8;
-  private static final Duration BETWEEN_RELIEFS = Duration.ofSeconds(3);
   private static final Duration FROZEN = Duration.ofMillis(600);
   private static final Duration THAWED = Duration.ofMillis(20);
   private static final Pattern ALLOWED_CORES = Pattern.compile("Cpus_allowed_list:\\s*(\\S+)");
@@ -32,11 +31,7 @@ final class GreyFaults {
     this.victims = victims;
   }
 
-  /**
-   * A leader is left about a ninth of one core, and must come to lead nothing. Under load that is
-   * too little for its heartbeats. It then counts as down, and gets more and more of that core
-   * until it is named as slow.
-   */
+  /** A leader is left about a ninth of one core, and must come to lead nothing. */
   void starve() throws IOException {
     int victim = victims.shardLeader();
     String cores = allowedCores();
@@ -54,20 +49,10 @@ final class GreyFaults {
                     "setsid", "taskset", "-c", core, "sh", "-c", "while kill -0 $PPID; do :; done")
                 .start());
       }
-      operator.await(
-          "status to say that " + warning + ", or down",
-          () -> {
-            JsonNode status = operator.status();
-            return warns(status, warning) || isDown(status, victim);
-          });
+      awaitWarning(warning, true);
       operator.await("it to lead nothing", () -> leadsNothing(victim));
       blows.note("it leads nothing");
       blows.hold();
-      for (int i = 0; i < NEIGHBOURS && !warns(operator.status(), warning); i++) {
-        neighbours.get(i).destroyForcibly();
-        Tasks.sleep(BETWEEN_RELIEFS);
-      }
-      awaitWarning(warning, true);
     } finally {
       neighbours.forEach(Process::destroyForcibly);
     }
@@ -101,14 +86,6 @@ final class GreyFaults {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private boolean isDown(JsonNode status, int node) {
-    return status
-        .path("nodes")
-        .valueStream()
-        .filter(each -> each.path("id").asString().equals(nodes.address(node)))
-        .anyMatch(each -> !each.path("alive").asBoolean(true));
   }
 
   private boolean leadsNothing(int node) {
