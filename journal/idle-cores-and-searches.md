@@ -33,9 +33,13 @@ The pool has no limit of its own, since `CallQueue` already limits the turns.
 
 Nine streams that each search built were also replaced by loops, or are skipped. They were 1.4% of the profile, which is too little to time.
 
+Whole builds from before and after both changes then took 20 turns of 2 s each, on cores that other work also used. They answered a mean of 7,530 and 8,290 searches a second, at 181 and 173 µs.
+The new one was ahead in 16 of the pairs, whose ratios ranged from 0.82 to 1.38. Other work landed between those builds too. Neither was run against Solr here, nor on a fleet.
+
 ## Wrong guesses
 
 - **That batches left the cores idle.** With the old pool, waiting for 1, 2 or 4 searches all kept 1.6 cores busy, and waiting for 16 kept 1.5.
+- That the new pool would gain from batches of at least six. They took 166 µs against 173, but the rate hardly moved: 8,380 against 8,290.
 - That the JDK's usual inlining would pay on a warm node. It took 123 to 149 µs against 120 to 162, in seven alternated turns, and it warmed up more slowly.
 
 ## What is left
