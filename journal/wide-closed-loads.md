@@ -78,6 +78,8 @@ Scanning on a follower would move part of that, at the price of one more transfe
 | An upgrade that is unfinished, or finishes in the middle of a split | `BuiltOnceTest` |
 
 They found no loss and no wrong answer. They showed that a drain does not end during a closed load, which the manual now says.
+A script that was not kept split a shard of 5,000 items under the same traffic and faults. Of 31 seeds, 25 started a replica of the child from files, and 30 passed.
+The other missed the 5 s of freshness, because the script's cost of 2 ms a record still held the parent's replicas, in generations that they had begun before it was lifted.
 My first script healed the cluster between rounds of faults without waiting for its copies, so it lost two disks of one group, and blamed the product.
 
 ## What comes next
