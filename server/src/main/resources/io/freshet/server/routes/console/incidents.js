@@ -70,7 +70,7 @@ function* findings(point, usual, fillers) {
       text: `Searches took ${duration(searches.median_ms)} at the median and ${duration(searches.p99_ms)} at the 99th percentile.`, cause: circumstances(point, usual) };
   } else if (isSurge(asked(searches), usual) && (areBusy(point.nodes) || searches.median_ms >= TIMES_THE_USUAL * usual.medianMs)) {
     yield { key: "flood", headline: "A flood of searches", size: asked(searches), mustLast: true, text: circumstances(point, usual),
-      cause: searches.median_ms && usual.medianMs ? `They took ${duration(searches.median_ms)} at the median, against the usual ${duration(usual.medianMs)}.` : "" };
+      cause: searches.median_ms && usual.medianMs ? `A search took ${duration(searches.median_ms)} at the median, against the usual ${duration(usual.medianMs)}.` : "" };
   }
   for (const [how, cause] of [["refused", circumstances(point, usual)], ["failed", ""]]) {
     if (searches[how] > UNANSWERED_SHARE * asked(searches)) {

@@ -75,7 +75,7 @@ export function nodes(status, view) {
   ];
   const titles = ["Node", "Searches", "Median", "p99", "Unanswered", "Replica's time", "Stood still", "Cores busy", "Cores taken", "State"];
   return card("Nodes", `the slowest first, ${view.when}`, ...shortened(view, "nodes", titles, rows),
-    h("p", { class: "quiet" }, "Searches are those that clients sent to the node, for any collection. Replica's time is its mean time for its part in any node's search. Stood still is time in which its main thread was paused or held up."));
+    h("p", { class: "quiet" }, "Searches are those that clients sent to the node, for any collection. Replica's time is its mean time for its part in any node's search. Stood still is time in which its main thread was paused or held up. Cores taken is the share of its cores that its host or other programs used."));
 }
 
 export function shards(status, view) {
