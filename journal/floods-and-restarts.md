@@ -83,7 +83,7 @@ Only the last is gone. Opening the parts side by side would need them to share t
 | `slow-disk`, `control-majority-away` | 4, crowded; 1,000 | Passed |
 | `reboot-beside-lost-node`, `key-flood` | 8; 4,444 | Passed |
 | `connection-flood` | 8; 4,444 | One run passed. One **failed,** as one Kafka event took 5.2 s |
-| [`starved-node`](slow-nodes.md#under-the-fault-tests-load) | 4, crowded; 1,000 | **Failed.** The node counted as down, and was named as slow only after 110 s. In a looser form that is undone, Kafka's events also took 7.5 s while their connector moved off it |
+| [`starved-node`](slow-nodes.md#under-the-fault-tests-load) | 4, crowded; 1,000 | **Failed.** The node counted as down, and was named as slow only after 110 and 117 s. In the second run, on the final code, its mark ended, but [PostgreSQL's changes took 31 s](bugs/starved-node-delays-connectors.md) |
 
 I suspected that the JDK's TLS client made `connection-flood` starve its own clocks. But that program had only a fifth of the cores, and with the native client a change still took 4.9 s. So the fault is as it was.
 
@@ -91,6 +91,6 @@ I suspected that the JDK's TLS client made `connection-flood` starve its own clo
 
 ## What comes next
 
-- Kafka's connector is the slowest source in both failures. It starts cold on its new node, and is raised only while it starts.
+- A connector is the slowest source in each failure. Repeat them on quiet cores, and see where its successor waits.
 - Let a flood's searches yield their core at each check of their deadline. Linux may keep a raised thread waiting for a tick of 4 ms.
 - Run the crowd's loops at a lower priority, and time the share on a node that has been warm for five minutes.

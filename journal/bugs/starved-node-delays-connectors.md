@@ -1,0 +1,20 @@
+# starved-node-delays-connectors
+
+Status: open
+Rank: 3
+
+When the node that ran a connector was left a ninth of a core, the connector's changes took up to 31 s to become searchable. None was lost.
+
+## Who found it, and how it showed
+
+`freshet faults --fault starved-node --seed 6602 --rate 1000`, on four cores of an overloaded machine. Nodes had lost leaderships there even before the fault.
+The node was declared down within about 3 s, and PostgreSQL's connector started on another at once. Its changes still came only about when the starved node's own connector gave up, 23 s later.
+In another run, Kafka's events took 7.5 s. The starved node was named as slow only after 110 and 117 s, since it sends no heartbeats, and only a live node gets that warning.
+
+## The cause
+
+It is not traced. A successor that waits for the slot which the starved node still reads would fit, and so would the overloaded machine. Repeat it on quiet cores first.
+
+## The test
+
+The fault `starved-node`, which fails.
