@@ -13,7 +13,7 @@ In another run, Kafka's events took 7.5 s. The starved node was named as slow on
 
 ## The cause
 
-It is not traced. A successor that waits for the slot which the starved node still reads would fit, and so would the overloaded machine. Repeat it on quiet cores first.
+It is not traced. A successor does not wait for the slot, since `Slots.release` ends its holder's connection. Whether the starved node can take the slot back was not checked. The overloaded machine may also be the cause: one shard changed its leader three times meanwhile. Repeat it on quiet cores first.
 
 ## The test
 
