@@ -10,10 +10,10 @@ final class Handicaps {
    * A hub whose batches take up to so many times the median keeps its turn. The next one would get
    * a double batch, and be slow in its turn.
    */
-  private static final double ORDINARY_RUNS = 1.5;
+  private static final double ORDINARY_RUNS = 2;
 
   /** A double batch makes a hub's loop up to so many times as late, with no fault of its host. */
-  private static final int ORDINARY_LATENESS = 3;
+  private static final int ORDINARY_LATENESS = 6;
 
   /** Below this, a hub's stalls are too short to set the slowest searches. */
   private static final long HARMLESS_LATENESS_NANOS = Duration.ofMillis(1).toNanos();

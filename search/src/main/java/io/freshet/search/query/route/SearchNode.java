@@ -151,6 +151,10 @@ final class SearchNode {
     return Duration.ofNanos((long) callNanos);
   }
 
+  double roundTripNanos() {
+    return roundTripNanos;
+  }
+
   double recentCallNanos(long now) {
     return callNanos * fade(now);
   }
