@@ -1,4 +1,4 @@
-# What a search waits for when a zone is lost, or a fleet is cold
+# What a fleet's search waits for: a lost zone, cold nodes and the slowest call
 
 ## The problem
 
@@ -65,7 +65,42 @@ On [291 machines](fleet-runs-0.7.0.md#shared-relays-on-291-machines) a batch was
 - Hubs whose clocks differ make a batch wait for the latest of eight ticks, about 18 ms in place of 10. One clock for them would gain at most those 8 ms of 175. It was not built.
 - Most seconds with an acknowledgement of over 400 ms had it at all four load machines, and no change of a leader. So one machine had probably stalled, for less time than an election takes.
 
+## The slowest call of 128
+
+At the full size a search took 168 ms inside its gateway: 25 until its cut, 93 to rank and 41 to fetch. The median node served a call in 4.4 ms, but 2.4% of all calls took over 25 ms, which is three in each round.
+These are one zone's 128 machines over 70 s. They were 29% idle, and their hosts took 16% of their time.
+
+| Machines | Calls over 25 ms | Their share of those calls |
+|---|---|---|
+| Sound, and ranking at up to 55% of their capacity | 0.8% | 19% |
+| Sound, at 55 to 70%; at over 70% | 2.3%; 9.5% | 34% |
+| Losing a quarter to half of a core | 3.1% | 18% |
+| Losing more | 9.2% | 29% |
+
+So giving the slow machines' share to the sound ones would only move the tail. **The fleet is short of CPU.** Among sound machines, shards' leaders had three times as many slow calls, and they read the bulk rows from their disks.
+
+Two small changes came after that run, and have run only in the simulator.
+
+- **A batch's fetch is hedged by the other replica's round trip.** It passes the queue of rankings, yet its hedge had waited for up to four times that replica's time for a ranking. With rankings of 100 ms, a frozen replica cost a fetch 248 ms, and now under 30.
+- **A hub is passed over only at twice the usual time of a batch, or six times the usual lateness.** Before, these were 1.5 and three times. Fewer turns go unused, for up to a tenth more messages.
+
+Each cell is one run of `busy-hosts` at 5,000 searches a second, as median; p99 in ms. No search failed. The builds differ in other ways too, so differences of a few ms are near the noise.
+
+| | 75 nodes, seed 1 | Seed 2 | Seed 3 | Seed 4 | 384 nodes, seed 14 |
+|---|---|---|---|---|---|
+| The must | 50; 130 | | | | 70; 150 |
+| Before | 50.4; 110 | 40; 81 | 35; 66 | 45; 100 | 76; 150 |
+| The fetch's hedge alone | 50; 118 | | | | 73; 142 |
+| Fewer hubs passed over, alone | 49; 114 | | | 44; 100 | |
+| **Both** | **48; 109** | **37; 91** | **35; 61** | | **72; 152** |
+| Dropped: the hedge, with all hedges at 1.4 times the median | 51; 120 | | | | |
+| Dropped: the hedge, with replicas filled to 40% | 51; 118 | | | | |
+| Dropped: the hedge, with slots of 3.5 ms, which cost packets also where no hub is slow | 47; 112 | | | | |
+
+So **the simulator still misses the full size's musts,** narrowly. Before these two changes, 1,000 nodes took 87 and 163 ms, failed no search at 5,000 or at 10,000 a second, and kept every promise. That run had no faults.
+
 ## What comes next
 
+- Read bulk rows on threads that stand behind searches, and send them through write hubs, so that a leader wakes less often.
 - Give the simulator's fleets API keys.
 - A cold fleet admits about 5 s of work at once, and most of that reaches its deadline. A smaller first burst might answer more.

@@ -89,7 +89,7 @@ At 0.6.0's level, 123 nodes answered every search for the first two seconds of a
 ## What it costs, and what is left
 
 - In a tenfold flood on 24 nodes, the slowest answer took 3.9 s against 1.5, at the same rate of answers. That was measured before the excuse was tied to not refusing.
-- A fleet that starts ten times too slow [sends more messages than it did](bugs/cold-fleet-multiplies-messages.md).
+- A fleet that starts ten times too slow [sent more messages than before](bugs/cold-fleet-multiplies-messages.md), which is mended since.
 - With about as many hubs as shards, slow machines make hubs share a shard: 4 of 30 did on 108 nodes of which 30 were slow.
 - Sockets and TLS stay on the loop. A real hub's loop ran for at most half a core, and its profile has no hot spot.
 - A hub that gateways pass over leaves a gap, and the next one gets a double batch. At 384 nodes a quarter of the turns go unused.

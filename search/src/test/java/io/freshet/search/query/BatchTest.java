@@ -133,19 +133,25 @@ class BatchTest {
 
   @Test
   void aLateFetchIsHedgedSoonAlsoWhereRankingsAreSlow() {
-    List<JsonNode> requests = Stream.generate(() -> json("{'sort':['counts.rank:desc']}")).limit(20).toList();
+    List<JsonNode> requests =
+        Stream.generate(() -> json("{'sort':['counts.rank:desc']}")).limit(20).toList();
     cluster.nodes.forEach(node -> node.queryTime = Duration.ofMillis(100));
     for (int round = 0; round < 10; round++) {
       together(requests);
     }
     cluster.nodes.forEach(node -> node.queryTime = Duration.ZERO);
     List<Duration> frozenAt = new ArrayList<>();
-    cluster.world.network().observe(message -> {
-      if (frozenAt.isEmpty() && message.body() instanceof QueryRequest call && call.hasFetchBatch()) {
-        frozenAt.add(cluster.world.now());
-        cluster.world.node(message.to()).pause();
-      }
-    });
+    cluster
+        .world
+        .network()
+        .observe(message -> {
+          if (frozenAt.isEmpty()
+              && message.body() instanceof QueryRequest call
+              && call.hasFetchBatch()) {
+            frozenAt.add(cluster.world.now());
+            cluster.world.node(message.to()).pause();
+          }
+        });
 
     together(requests);
 
