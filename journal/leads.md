@@ -157,6 +157,5 @@ Their authors and their testers, all of them models, noted these. They come from
 | Recovery | It has not run beside Debezium, a compacted topic or a restore. Without a surviving member, the record of how ids are spelled is lost. With five copies its message says "of three members" |
 | Benchmark | `bench` once stopped at its start, because `taskset` failed on a process id that had just ended (seen) |
 | The audit | A background audit's repair is counted only after its write. If the shard gets another leader just then, `status` shows no repair |
-| Upgrades | With the simulator held at 0.6.0's level, two runs of `uneven` ended on "has inherited what no deleted item can have left" (seen). The check seems to assume 0.7.0's write rules. Nobody has traced it, and no real node of 0.6.0 has met wide searches |
 | Second indexes | A busy leader can miss the shared scan, and then scans alone after 30 s |
 | Checks | `BusyHostsTest`, which runs only with all faults, was not run after its hosts got skewed clocks. Seed 1 may now miss its median of under 50 ms. Two timed cases of the testers took 9 and 14 s on crowded cores, and were not run again on idle ones |
