@@ -17,7 +17,7 @@ After each step every record was compared with the database. All gateways also h
 | Shortly before 71cc9ad2 | 3 | | **Did not end.** I stopped it after four steps, since my own tests crowded its cores. It was right until then |
 | 52707799 | 3 | 30,404, none failed or wrong | All 15 comparisons with the database were equal. **The script failed** its last five vector searches, which had no hits: its workload had deleted every item with a vector, as the database confirmed. It now spares 60 |
 | 52707799, with relays | 10 | 27,988, none failed or wrong | Right in all 22 comparisons, and none of 1.9 million values went back |
-@FINAL@
+| c2531f1d, with one node going back | 3 | Not counted | **Did not end.** Beside other tests, my limit of 12 minutes ended it in the last restart. All nine comparisons until then were equal, also after the finish and the login |
 
 The run with ten nodes had 25 shards. It was the first in which real nodes of 0.6.0 met the new wide searches and relays. Relays begin above 24 nodes to ask in 0.6.0, and above 40 in 0.7.0, which did not fit the memory.
 So that one constant, `MOST_DIRECT_CALLS`, was set to 3 in both releases. Every node's counters showed calls to relays, thousands on some.
@@ -39,7 +39,7 @@ None of the client's 12,740 calls failed, and four waited 10 to 11 s for the sto
 Three nodes of each release from 0.1.0 to 0.6.0 took 3,000 items, with bulk rows, takedowns, deletes, counters and, from 0.2.0 on, banned parents. They made a backup, took more changes, and were killed.
 
 On 71cc9ad2, all six sets of folders served the same records and versions as before, also after the finish and another kill. The audit found no difference. All six backups gave the records of their moment in a new cluster of one node.
-In both, an older write lost, and a deleted item stayed deleted. Two earlier rounds had no verdict, because my script sent malformed lines. @OLD@
+In both, an older write lost, and a deleted item stayed deleted. Two earlier rounds had no verdict, because my script sent malformed lines. Those of 0.5.0 and 0.6.0 were run again on c2531f1d, and were right.
 
 ## The simulator at level 4
 
@@ -65,6 +65,7 @@ A new clone ran with an empty environment, an empty home folder and no Maven rep
 | `bin/freshet demo`, and the README's three requests | As the README says. The first build took 60 s, and the demo served after 27 s |
 | 0.6.0's `examples/curl.sh` and `examples/client.py`, against that demo | Both worked unchanged |
 | `bin/package`, unpacked elsewhere, with the checkout moved away | It ran every block of 0.6.0's tutorial with PostgreSQL and Kafka, and gave the answers that the page shows. No step of the changelog was needed |
-@TEST@
+| `bin/test --quick` | **Did not end** in my limit of 700 s, beside an upgrade run and the full suite. 233 classes had passed, and none had failed. In my own checkout it had passed earlier |
+| `bin/test -pl model`, which also sets up what the tests need | Passed, with 192 tests |
 
 The whole of `bin/test` was not run here, since it needs more than four cores to end in time.
