@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random faults on small clusters. */
 class SimulationTest {
@@ -20,6 +21,12 @@ class SimulationTest {
   @Test
   void theSeedThatOnceNeverConvergedDoes() {
     assertThat(new Trial(Scenario.RANDOM, 5, 801309).run().violation()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(value = "founding-waits-for-old-disk", withExceptions = AssertionError.class)
+  void shardsAreFoundedThoughTheirFirstFounderGetsAnOldFolder() {
+    assertThat(new Trial(Scenario.RANDOM, 5, 8317819).run().violation()).isNull();
   }
 
   @ParameterizedTest
