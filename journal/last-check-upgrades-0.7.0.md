@@ -18,6 +18,7 @@ After each step every record was compared with the database. All gateways also h
 | 52707799 | 3 | 30,404, none failed or wrong | All 15 comparisons with the database were equal. **The script failed** its last five vector searches, which had no hits: its workload had deleted every item with a vector, as the database confirmed. It now spares 60 |
 | 52707799, with relays | 10 | 27,988, none failed or wrong | Right in all 22 comparisons, and none of 1.9 million values went back |
 | c2531f1d, with one node going back | 3 | Not counted | **Did not end.** Beside other tests, my limit of 12 minutes ended it in the last restart. All nine comparisons until then were equal, also after the finish and the login |
+| The same, without the login and the last kill | 3 | 12,776, none failed or wrong | Right in all nine comparisons |
 
 The run with ten nodes had 25 shards. It was the first in which real nodes of 0.6.0 met the new wide searches and relays. Relays begin above 24 nodes to ask in 0.6.0, and above 40 in 0.7.0, which did not fit the memory.
 So that one constant, `MOST_DIRECT_CALLS`, was set to 3 in both releases. Every node's counters showed calls to relays, thousands on some.
