@@ -33,7 +33,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService flooding =
       Executors.newCachedThreadPool(with(ThreadPriority.USUAL, threads("flood")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
-  private final ExecutorService queries = queryPool();
+  private final ThreadPoolExecutor queries = queryPool();
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -72,6 +72,11 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor floodingQueries() {
     return guarded("queries", flooding);
+  }
+
+  @Override
+  public int runningQueries() {
+    return queries.getActiveCount();
   }
 
   @Override
@@ -142,7 +147,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
    * It wakes just the thread that worked last, whose stack and arrays are still in the cache. Its
    * callers limit how many tasks run at once. A thread stays, so that it keeps its priority.
    */
-  private static ExecutorService queryPool() {
+  private static ThreadPoolExecutor queryPool() {
     return new ThreadPoolExecutor(
         0, Integer.MAX_VALUE, 1, TimeUnit.DAYS, new SynchronousQueue<>(), threads("query"));
   }
