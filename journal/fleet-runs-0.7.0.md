@@ -178,7 +178,7 @@ Two of the four load machines lost up to half of their cores to their hosts, and
 
 **The question.** Does the fleet of 75 meet its musts with 100 million items, now that the rehearsal no longer slows the load, and the fleet practises? It has five load machines, of which the three steadiest send the traffic.
 
-**The result** is in [the manual](../docs/sizing.md#a-fleet-of-75-machines). A search took 42 and 119 ms, freshness was 117 and 301 ms, and nothing was refused in the eight minutes. The run took 68 core-hours. Recall@20 was 1.0 on 20 searches.
+**The result** is in [the manual](../docs/sizing.md#100-million-items-on-75-machines). A search took 42 and 119 ms, freshness was 117 and 301 ms, and nothing was refused in the eight minutes. The run took 68 core-hours. Recall@20 was 1.0 on 20 searches.
 
 - The first ten seconds took 57 and 763 ms inside the gateways, and only the first two had a search of over 350 ms. The traffic began 75 s after the cluster had opened.
 - The query threads took 18 cores, against 22 for the same items before. The loops took 13.
