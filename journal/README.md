@@ -11,6 +11,17 @@ holds the side that lost or the step described. [Performance](../docs/reference/
 | [Next steps](next-steps.md) | What each area needs next, and its traps. |
 | **Speed and features of 0.7.0** | |
 | [Runs on real machines](fleet-runs-0.7.0.md) | What did each run ask, and what did it find? |
+| [The full size](full-size-0.7.0.md) | Why does a search take 166 ms on 384 machines, and what did each fault do? |
+| [Earlier fleets](earlier-fleets.md) | What did fleets of earlier builds and releases measure? |
+| [Figures of 0.7.0](figures-0.7.0.md) | How does it compare with 0.6.0, the first version, OpenSearch and Solr, in every run? |
+| [The last check](last-check-0.7.0.md) | Which promises, cases, faults and seeds held on the final code? |
+| [The last check of upgrades](last-check-upgrades-0.7.0.md) | Do real clusters, folders and backups of earlier releases go to 0.7.0? |
+| [A lost zone and a cold fleet](a-lost-zone-and-a-cold-fleet.md) | What did a search wait for when a zone was cut off? For the check of its API key. |
+| [Floods and restarts](floods-and-restarts.md) | How do writers and other keys pass a flood, and what does a rolling restart cost? |
+| [Idle cores and searches](idle-cores-and-searches.md) | Why does a node that searches flat out leave cores idle? |
+| [Wide closed loads](wide-closed-loads.md) | What does a closed load do on many machines, and on slow ones? |
+| [The manual's structure](manual-structure.md) | How is the manual sorted, and why did it not get shorter? |
+| [A newcomer's trial](newcomer-0.7.0.md) | What did a model that was new to the project stumble over in the manual and the console? |
 | [Hubs take turns](hubs-take-turns.md) | How does a fleet's search wait less? In one wide round, on the machines that are on time. |
 | [Sharing a fleet](sharing-a-fleet.md) | How does a fleet that is short of time go on? Replicas share by capacity, and nobody adds work when slow. |
 | [Plain ranking](plain-ranking.md) | Where does a small search's CPU go? To setting up segments, and to memory. |

@@ -7,7 +7,6 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
-| 3 | [cold-fleet-multiplies-messages](cold-fleet-multiplies-messages.md) | When 60 simulated nodes all start ten times too slow, without a rehearsal, they send 1.6 times their usual messages. The scenario allows 1.5. | Its file names it |
 
 ## Limits
 
@@ -660,6 +659,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 2 | [reused-id-owes-unfit-id-for-ever](reused-id-owes-unfit-id-for-ever.md) | If a deleted id was used again, and another table's id column could not hold it, that group stayed pending and the source `retrying`. |
 | 2 | [reused-id-served-before-its-ban](reused-id-served-before-its-ban.md) | An item under a deleted id was served for a moment without the rows that its transaction gave it, and so before its creator's ban was checked. |
 | 2 | [revoked-key-acts-in-open-request](revoked-key-acts-in-open-request.md) | A revoked key still read new records, and still wrote, through a request that it had opened earlier. |
+| 2 | [revoked-key-runs-recovery](revoked-key-runs-recovery.md) | A node that had not heard of an admin key's revocation let that key run `freshet recover`, however long ago the node had last confirmed it. A recovery suspends every key but the one that ran it, so the revoked key became the only one in force. |
 | 2 | [rewind-misses-delete](rewind-misses-delete.md) | After the server was put back in time, a DELETE lost to an edit that the server had lost. |
 | 2 | [rollback-after-reused-id-loses-embargo](rollback-after-reused-id-loses-embargo.md) | A rollback brought back the takedown of an id that was used again meanwhile, but not its embargo or its link to a ban. |
 | 2 | [rollback-forgets-earlier-lifes-takedown](rollback-forgets-earlier-lifes-takedown.md) | A rollback did not bring back an earlier life's takedown. |
@@ -837,6 +837,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [children-cannot-fill-a-new-field](children-cannot-fill-a-new-field.md) | A child that was sent again with a new field was a conflict. |
 | 3 | [children-cannot-fill-new-field](children-cannot-fill-new-field.md) | A field that was added to children could not be filled at their present version. |
 | 3 | [chunked-upload-counts-as-head](chunked-upload-counts-as-head.md) | The body of a chunked upload could be weighed as headers, so a small node closed most of the connections that had sent one. |
+| 3 | [cold-fleet-multiplies-messages](cold-fleet-multiplies-messages.md) | When 60 simulated nodes all started ten times too slow, without a rehearsal, they sent 1.6 times their usual messages. The scenario allows 1.5. |
 | 3 | [complete-import-keeps-rows-from-truncation](complete-import-keeps-rows-from-truncation.md) | A truncation kept the rows that a complete import had corrected, and asked about them. |
 | 3 | [connector-waits-behind-unknown-takedown](connector-waits-behind-unknown-takedown.md) | On a full shard, a throttled takedown of an unknown id held up its source's other takedowns. |
 | 3 | [console-failed-cancel-freezes-jobs](console-failed-cancel-freezes-jobs.md) | After a Cancel that failed, the console's Jobs page never refreshed again. |
@@ -914,6 +915,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [lookups-late-in-overload](lookups-late-in-overload.md) | Under a lasting overload of long texts, acknowledged announcements were served late. |
 | 3 | [losing-write-noticed-at-lower-version](losing-write-noticed-at-lower-version.md) | After a correction in bulk, a stream's write that lost to it gave a notice below the version that the feed had already named. |
 | 3 | [lost-builder-stops-searches](lost-builder-stops-searches.md) | A frozen builder stopped a first load's searches for 18 s. |
+| 3 | [lost-deputy-stalls-key-checks](lost-deputy-stalls-key-checks.md) | After the loss of a zone, some gateways of a fleet with API keys held every request for up to 3.4 s. |
 | 3 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual gave two answers to each of 23 questions. |
 | 3 | [moving-letter-counted-as-none](moving-letter-counted-as-none.md) | While a dead letter of release 0.1.0 moved to staging, `status` could count none. |
 | 3 | [new-backup-command-fails-on-old-cluster](new-backup-command-fails-on-old-cluster.md) | Against a cluster that was not yet upgraded, each `freshet backup` after the first failed with `unknown parameter 'builds_on'`. |
@@ -943,6 +945,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [protobuf-decimal-of-python-client-refused](protobuf-decimal-of-python-client-refused.md) | A schema that imports Confluent's decimal as its Python client names it could not be read. |
 | 3 | [question-ends-before-its-letter](question-ends-before-its-letter.md) | A Kafka source's question could lose its gap for half a second, and for good if the source was removed just then. No release had this. |
 | 3 | [rate-limited-service](rate-limited-service.md) | Behind a rate limit that answers 503 with no `Retry-After`, the lookups and derivations of a large burst are paid several times more slowly than in 0.3.0. |
+| 3 | [recovery-refused-during-election](recovery-refused-during-election.md) | `freshet recover` refused, and advised to restore a backup, if it met a shard between two leaders. Nothing was lost, and a second run would have worked. |
 | 3 | [recreated-topic-forgotten](recreated-topic-forgotten.md) | A Kafka topic that was made again after a restart left no dead letter, if its source had a second topic. |
 | 3 | [refused-inputs-delay-new-edits](refused-inputs-delay-new-edits.md) | Past 50,000 refused inputs in a shard, every new edit waited for a round of 30 s to be derived. |
 | 3 | [registry-outage-stops-known-schemas](registry-outage-stops-known-schemas.md) | A change of configuration forgets the known schemas, so the source then stops while the registry is down. Replies say so. |
@@ -991,6 +994,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | 3 | [sql-lookup-timeout-no-longer-rounded](sql-lookup-timeout-no-longer-rounded.md) | A SQL lookup's `timeout_ms` was no longer rounded up to whole seconds, so a lookup that worked under 0.3.0 could fail for good. |
 | 3 | [stale-groups-file-after-upgrade](stale-groups-file-after-upgrade.md) | After an upgrade and a change of groups, `groups.yaml` at the top of a backup folder did not suit the newest point. |
 | 3 | [standing-takedown-with-reason-unsaid](standing-takedown-with-reason-unsaid.md) | A takedown whose pardon was compacted away unread stood with no letter, if its value was over 40 bytes. |
+| 3 | [starved-node-stays-marked](starved-node-stays-marked.md) | A node that was marked as slow for lack of cores kept the mark for good, if its cores had 65 to 80% of the usual speed. It led nothing, and counted as slow when replicas were placed. |
 | 3 | [stream-scans-grown-child-table](stream-scans-grown-child-table.md) | The stream went on reading a child table without an index, however large that had grown, and all changes waited for each scan. |
 | 3 | [stuck-debts-delay-new-lookups](stuck-debts-delay-new-lookups.md) | With a `primary_url`, 40,000 unpayable debts made each new debt wait 20 s for its first try. |
 | 3 | [table-of-one-row-never-ends-its-snapshot](table-of-one-row-never-ends-its-snapshot.md) | A repeated snapshot marked its source for good if its first table had one row. |
