@@ -193,8 +193,3 @@ Two of the four load machines lost up to half of their cores to their hosts, and
 **The question.** Do 384 machines hold 900 million items and meet Quillmarket's musts? Three things can be seen only at this size: a closed load of 128 shards, relays over full shards, and a full machine's page cache beside the whole traffic.
 The run loads the items, and then imports 200 million rows beside 80,000 changes and 5,000 searches a second. It goes on with twice the searches, results pages, an emptied, a frozen and a killed machine, a zone that is cut off, and a power cut of all.
 Six machines rehearse the script first.
-
-## A copy that yields to searches
-
-**The question.** At the full size, the repair of one emptied machine filled the two that were left of its shard, and the whole fleet refused searches. Does a copy that slows down while its sender's searches lack cores end such refusals?
-Two clusters of three machines each load 7.1 million items, which also times the first load again. Each then loses a disk under traffic, and switches the new rule every 20 s.

@@ -29,11 +29,6 @@ public interface Workers {
     return queries();
   }
 
-  /** How many tasks of {@link #queries} are running now; 0 if unknown. */
-  default int runningQueries() {
-    return 0;
-  }
-
   default DiskWaits diskWaits() {
     return DiskWaits.NONE;
   }

@@ -33,7 +33,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   private final ExecutorService flooding =
       Executors.newCachedThreadPool(with(ThreadPriority.USUAL, threads("flood")));
   private final DiskWaits diskWaits = new SampledDiskWaits();
-  private final ThreadPoolExecutor queries = queryPool();
+  private final ExecutorService queries = queryPool();
 
   ThreadWorkers(Loop loop) {
     this.loop = loop;
@@ -72,11 +72,6 @@ final class ThreadWorkers implements Workers, AutoCloseable {
   @Override
   public Executor floodingQueries() {
     return guarded("queries", flooding);
-  }
-
-  @Override
-  public int runningQueries() {
-    return queries.getActiveCount();
   }
 
   @Override
@@ -147,7 +142,7 @@ final class ThreadWorkers implements Workers, AutoCloseable {
    * It wakes just the thread that worked last, whose stack and arrays are still in the cache. Its
    * callers limit how many tasks run at once. A thread stays, so that it keeps its priority.
    */
-  private static ThreadPoolExecutor queryPool() {
+  private static ExecutorService queryPool() {
     return new ThreadPoolExecutor(
         0, Integer.MAX_VALUE, 1, TimeUnit.DAYS, new SynchronousQueue<>(), threads("query"));
   }

@@ -21,9 +21,6 @@ final class FileFetch {
   /** The peer is serving meanwhile. */
   private static final double BYTES_A_SECOND = 64 << 20;
 
-  /** Even a peer that is never spared gives a full shard's files in a quarter of an hour. */
-  private static final double BYTES_A_SECOND_WHILE_IT_YIELDS = 12 << 20;
-
   /** Beside a copy of staging's store, this leaves a fifth of a usual disk for the log's fsyncs. */
   private static final double BYTES_A_SECOND_WHILE_IT_HAS_TIME = 144 << 20;
 
@@ -128,7 +125,7 @@ final class FileFetch {
   private void write(FilePiece piece, long beganNanos) {
     int size = piece.getContent().size();
     bytes += size;
-    double pace = paceAfter(piece);
+    double pace = piece.getHasTime() ? BYTES_A_SECOND_WHILE_IT_HAS_TIME : BYTES_A_SECOND;
     dueNanos = Math.max(dueNanos, beganNanos - MOST_MADE_UP.toNanos()) + (long) (size * 1e9 / pace);
     then(
         onWriter(() ->
@@ -138,13 +135,6 @@ final class FileFetch {
         _ ->
             loop.schedule(
                 Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::takeNext));
-  }
-
-  private static double paceAfter(FilePiece piece) {
-    if (piece.getHasTime()) {
-      return BYTES_A_SECOND_WHILE_IT_HAS_TIME;
-    }
-    return piece.getYields() ? BYTES_A_SECOND_WHILE_IT_YIELDS : BYTES_A_SECOND;
   }
 
   private CompletableFuture<FilePiece> call(FilesRequest.Builder next) {

@@ -31,9 +31,6 @@ final class FileSender {
   /** With more of its cores busy, a faster copy would lengthen the searches that it answers. */
   private static final double MOST_BUSY_WITH_TIME = 0.75;
 
-  /** With more busy, a copy takes its cores from searches, and every search needs this shard. */
-  private static final double MOST_BUSY_WITHOUT_YIELDING = 0.9;
-
   private final Loop loop;
   private final Workers workers;
   private final Executor reader;
@@ -124,13 +121,7 @@ final class FileSender {
             .setPath(piece.path())
             .setOffset(piece.offset())
             .setHasTime(isUnserved.getAsBoolean() || workers.busyShare() <= MOST_BUSY_WITH_TIME)
-            .setYields(searchesLackCores())
             .setContent(UnsafeByteOperations.unsafeWrap(piece.bytes()))
             .build();
-  }
-
-  private boolean searchesLackCores() {
-    return workers.busyShare() > MOST_BUSY_WITHOUT_YIELDING
-        && workers.runningQueries() >= workers.cores();
   }
 }

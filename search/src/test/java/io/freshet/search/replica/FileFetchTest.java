@@ -4,13 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Environment;
-import io.freshet.runtime.Workers;
 import io.freshet.search.IndexFiles;
 import io.freshet.simulation.World;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -20,20 +17,11 @@ class FileFetchTest {
 
   /** Gives a few pieces, and takes any. */
   private static final class Pieces implements IndexFiles.Source, IndexFiles.Target {
-    private final int pieceBytes;
     private int given;
-
-    Pieces() {
-      this(1);
-    }
-
-    Pieces(int pieceBytes) {
-      this.pieceBytes = pieceBytes;
-    }
 
     @Override
     public IndexFiles.@Nullable Piece next() {
-      return given == PIECES ? null : new IndexFiles.Piece("file", given++, new byte[pieceBytes]);
+      return given == PIECES ? null : new IndexFiles.Piece("file", given++, new byte[1]);
     }
 
     @Override
@@ -92,52 +80,5 @@ class FileFetchTest {
             .toList();
 
     assertThat(copies).map(world::await).containsOnly((long) PIECES);
-  }
-
-  @Test
-  void aCopyYieldsOnlyWhileSearchesFillItsSendersCores() {
-    Duration usual = timeOfACopy(0.8, /* runningQueries= */ 2);
-
-    assertThat(timeOfACopy(1, /* runningQueries= */ 2)).isGreaterThan(usual.multipliedBy(3));
-    assertThat(timeOfACopy(1, /* runningQueries= */ 1)).isEqualTo(usual);
-  }
-
-  private static Duration timeOfACopy(double busyShare, int runningQueries) {
-    World world = new World(1);
-    Environment peer = world.node("peer").environment();
-    Environment env = world.node("new").environment();
-    Environment busy =
-        new Environment(
-            peer.loop(),
-            new TwoCores(peer.workers(), busyShare, runningQueries),
-            peer.rpc(),
-            peer.disk(),
-            peer.memory(),
-            peer.meters(),
-            peer.defences(),
-            peer.level());
-    FileSender sender = new FileSender(busy, _ -> completedFuture(new Pieces(2 << 20)), () -> false);
-    peer.rpc().serve(ReplicaMethods.FILES, (_, request) -> sender.answer(request));
-    world.await(
-        new FileFetch(env, peer.self(), env.workers().serial("index"), new Pieces(), () -> true)
-            .run(FileFetch.request(0, 0), /* reserves= */ true));
-    return world.now();
-  }
-
-  private record TwoCores(Workers real, double busyShare, int runningQueries) implements Workers {
-    @Override
-    public Executor serial(String name) {
-      return real.serial(name);
-    }
-
-    @Override
-    public Executor queries() {
-      return real.queries();
-    }
-
-    @Override
-    public int cores() {
-      return 2;
-    }
   }
 }
