@@ -64,9 +64,10 @@ Some load machines sent a tenth of their rate for the first 90 s, while their ho
 
 ## The faults
 
-**One repair refused a third of all searches.** The emptied machine took both staging's store and the index from its shard's leader, which sent 65 to 70 MiB a second and read 110.
+**One repair refused a third of all searches.** The emptied machine took both staging's store and the index from its shard's leader, since the other peer was slow. The leader sent 65 to 70 MiB a second and read 110.
 For 160 s the two remaining machines kept up, with calls of 35 to 140 ms. Then their hosts took more, they could rank only 2,500 to 4,000 searches a second together, and admission refused the rest for the whole fleet.
 Another machine had been killed ten seconds earlier, and I first blamed that. Its shard's calls stayed under 30 ms.
+A copy that slows down for searches [did not help](fleet-runs-0.7.0.md#a-copy-that-yields-to-searches) on three machines.
 
 The zone that was cut off held the emptied machine, whose copies began again from nothing. After the kill of all they began a third time, and took 5.5 minutes from one slow peer.
 So the figures for the zone include that overload. Its worst freshness and its slowest search came while the partition spread, which took 9 s.
@@ -76,7 +77,7 @@ The optimising compiler then took over 200 cores for the rest of the run, and th
 
 ## What I would do next
 
-1. Let a copy go on from where it was, and take the store and the index from different peers.
+1. Let a copy go on from where it was.
 2. Give a shard that is short of a machine, or has a slow one, a fourth search replica on an idle machine.
 3. Read bulk rows behind searches, and in one page each.
 4. Take a slow machine out of a closed load altogether, with a spare in its place.
