@@ -193,3 +193,22 @@ Two of the four load machines lost up to half of their cores to their hosts, and
 **The question.** Do 384 machines hold 900 million items and meet Quillmarket's musts? Three things can be seen only at this size: a closed load of 128 shards, relays over full shards, and a full machine's page cache beside the whole traffic.
 The run loads the items, and then imports 200 million rows beside 80,000 changes and 5,000 searches a second. It goes on with twice the searches, results pages, an emptied, a frozen and a killed machine, a zone that is cut off, and a power cut of all.
 Six machines rehearse the script first.
+
+**The result** has [an entry of its own](full-size-0.7.0.md).
+
+## A copy that yields to searches
+
+**The question.** At the full size, the repair of one emptied machine filled the two that were left of its shard, and the whole fleet refused searches. Does a copy that slows down while its sender's searches lack cores end such refusals?
+Two clusters of three machines each load 7.1 million items, which also times the first load again. Each then loses a disk under traffic, and switches the new rule every 20 s.
+
+**The result: it does not,** so the rule was taken back. It is commit `7525be77`. The traffic was 800 changes, 2,000 bulk rows and 2,000 searches a second. Every check passed, and the run took 7 core-hours.
+
+| | The first cluster | The second |
+|---|---|---|
+| First load, items a second | 13,290 | 10,479 |
+| The emptied machine was whole after | 160 s | 316 s |
+| Searches refused during the repair | None | About 140,000 |
+
+The first cluster's sender had time, so the rule seldom applied. To give the second the full size's shortage, a busy loop ran on both of its remaining machines.
+With the rule its sender sent 48 MiB a second, and 800 searches a second were refused. Without it, it sent 68, and 500 were refused. Each figure is the mean of eight windows of 10 s, which varied by a factor of four.
+The copy of staging's store kept its pace throughout, so a rule for both copies is untried. Both clusters also refused searches in the first five or six seconds after their loads.

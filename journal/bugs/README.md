@@ -8,6 +8,7 @@ Rank 1 is a loss, a served takedown or a lasting outage by plain use or an ordin
 | Rank | Bug | What happens | Its test, which is expected to fail |
 |---|---|---|---|
 | 3 | [starved-node-delays-connectors](starved-node-delays-connectors.md) | When the node that ran a connector was left a ninth of a core, the connector's changes took up to 31 s to become searchable. None was lost. | Its file names it |
+| 3 | [founding-waits-for-old-disk](founding-waits-for-old-disk.md) | A new shard never gets a leader if its first founder loses its replica just as it founds the shard's group. Nothing is lost, since the shard has taken no write. | Its file names it |
 
 ## Limits
 
