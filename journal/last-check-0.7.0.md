@@ -49,7 +49,7 @@ It was extended for this check with TLS and keys, several searches at one cut, `
 
 Relays begin above 40 nodes to ask, and this machine had no room for two copies of that many. So the patched build has 4 in place of that one constant.
 
-`aef8fdd7` is the release's final code. **None of its four runs came out clean as it ran.** Each finding was traced in the record, and was a mistake of the recorder's. So were the first run's two. The recorder was changed in these four ways, which no other model has checked.
+`aef8fdd7` is the release's final code. **None of its four runs came out clean as it ran.** Each finding was traced in the record, and was a mistake of the recorder's. So were the first run's two. The recorder was changed in these four ways. Another model [found the first two too loose](#further-runs-on-the-final-code).
 
 - In the first run, it wanted status 403 when a key searches by a field that it may not see. Under `/es` the answer is 400, "unknown field", which refuses too and reveals less. It now takes 400 for that one request.
 - It waited for the restored cluster to be healthy, but two groups of one item stayed pending. A backup that falls between two [lives](../docs/reference/reusing-ids.md#naming-an-items-life) of an item does that, since the new owner group never comes. That run's backup is gone, so the item is not known. The recorder now lets only its items with shuffled lives stay pending, and fails on any other.
@@ -141,10 +141,25 @@ These are all the changes to existing tests and checkers from `9e8fd884` to `aef
 | `starved-node` took "down" for "slow", and then gave the node more of its core | **Looser.** It was undone, and the fault now fails |
 | `connection-flood` used another TLS client after a failure | Undone too. The code of `freshet faults` is now exactly as it was |
 
+## Further runs on the final code
+
+A second model read the recorder's four changes. It found the last two right, and the first two too loose: any 400 passed for the forbidden field, also with a revoked key, and pending linked groups were excused on every item.
+It could not confirm the traces, since the records had been deleted. Both rules were tightened. The restore of items with shuffled lives is still not judged.
+
+A model that did write code then made these runs of `456d9013`, five at a time, with six or eight cores each. The faults had seed 8317, the usual load and the nodes' defaults, and **did judge the 5 s.** Each ran once.
+
+| Run | Result |
+|---|---|
+| The recorder, with TLS, keys and collections: a backup and its restore, cut off, emptied, old disk, kill of all | Passed, with 153,368 lines and 11,076 reads |
+| The recorder, with PostgreSQL: a freeze, a second index, an overload, a lost majority, a split and a power cut of all | Passed, with 745,181 lines and 17,533 reads |
+| `none`, `search-flood`, `connection-flood`, `large-replies`, `overload`, `cut-links-in-turn`, `split`, `restart-drained`, `wiped-disk`, `kill-majority`, `old-unseen-rebooted`, `freeze-assembler`, `freeze-shard-leader`, `kill-connector`, `random` | Passed |
+| `failing-disk` | **Failed.** Just after one node's disk began to fail, 32 of PostgreSQL's changes took over 5 s, and the worst 6.5 s. No other promise broke. The cause is not traced |
+| `starved-node` | **Failed** again, since its node counted as down and not as slow. No change took over 5 s this time |
+| `kill-all-in-split --collections` | **No verdict.** It made its collection and came through three splits, and was stopped after 300 s |
+
 ## What did not run
 
-- The faults `none`, `search-flood`, `large-replies` and `overload`. `cut-links-in-turn`, `failing-disk` and `split` were stopped within their first two minutes, when the time was up.
-- Any fault with freshness judged, but for the other model's six. `random` and `freeze-search` ran only with another workload.
-- `--separate-roles`, `--collections`, and the workloads `children` and `sweeps`.
+- Most faults with freshness judged. `freeze-search` ran only with another workload.
+- `--separate-roles`, `--collections` to its end, and the workloads `children` and `sweeps`.
 - The known cases on the final code. Changes to searches' leases, hedges and threads, to new connections and to first loads came after most of them.
 - Relays at their real threshold, and the ahead-of-time cache on the final code.
